@@ -122,7 +122,7 @@ impl Agent {
             let compute = Arc::new(compute);
             computes.insert(spec.id, compute.clone());
             let agent = self.clone();
-            let is_standing = record.standby.as_ref() == Some(spec);
+            let is_standing = record.get_standby() == Some(spec);
             let versions = is_standing.then(|| self.servers.local_versions.follow_branch(branch));
             let server_spec = ServerSpec {
                 branch,

@@ -21,7 +21,8 @@ pub fn register_branch_metrics(agent: &Arc<Agent>) {
                 let labels = vec![("database", database.name.clone()), ("branch", branch.name.clone())];
                 database.deleted_at.is_none().then_some((labels, value))
             };
-            let find_compute = |branch| agent.find_compute(records.assignments.get_record(&branch)?.primary.id).ok();
+            let find_compute =
+                |branch| agent.find_compute(records.assignments.get_record(&branch)?.get_primary().id).ok();
             let branches: BTreeSet<_> =
                 records.endpoints.list_records(&()).iter().map(|endpoint| endpoint.branch).collect();
             branches.into_iter().filter_map(find_compute).filter_map(read_sample).collect()

@@ -82,7 +82,7 @@ impl ClusterClient {
 
     pub async fn call_primary<C: Call>(&self, branch: BranchId, request: &C) -> Result<C::Response> {
         let record = self.records.assignments.get_record(&branch);
-        let node = record.and_then(|record| self.records.nodes.get_record(&record.primary.node));
+        let node = record.and_then(|record| self.records.nodes.get_record(&record.get_primary().node));
         let node = node.ok_or_else(|| Error::unavailable(format!("branch {branch} has no primary")))?;
         self.context.rpc.send_call(&node.control_address, request, CALL_TIMEOUT).await
     }

@@ -70,7 +70,8 @@ pub async fn build_idle_stop(metadata: &Metadata, call: &StopIdleCompute) -> Res
         metadata.list_records::<ReaderPinRecord>(&database)
     )?;
     let branch = branch.filter(|branch| branch.revision == call.branch_revision);
-    let compute = compute.filter(|compute| compute.primary.id == call.compute && compute.replacement.is_none());
+    let compute =
+        compute.filter(|compute| compute.get_primary().id == call.compute && compute.get_replacement().is_none());
     let compute = compute.filter(|compute| {
         pins.iter().all(|pin| pin.branch != call.branch || compute.iterate_specs().any(|spec| spec.id == pin.holder))
     });
@@ -88,7 +89,7 @@ async fn commit_idle_stop(metadata: &Metadata, call: &StopIdleCompute, deletion:
                 return Ok(true);
             }
             let record = metadata.get_record::<ComputeRecord>(&call.branch).await?;
-            Result::<_>::Ok(record.is_none_or(|record| record.primary.id != call.compute))
+            Result::<_>::Ok(record.is_none_or(|record| record.get_primary().id != call.compute))
         };
         match attempt.await {
             Ok(has_ended) => return has_ended,

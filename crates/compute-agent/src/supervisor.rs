@@ -76,9 +76,10 @@ impl Supervisor<'_> {
                 never = standing.maintain_server(&mut standby) => match never {},
             }
             status.set_state(ComputeState::Starting);
-            status.update_cache(|cache| cache.standby_pid = None);
-        } else if let Some(primary) = self.run_standby(standby_requests).await {
+        } else if let Some(primary) = self.run_standby(standby_requests, &status).await {
             self.run_primary(primary, &status).await;
+        } else {
+            status.set_state(ComputeState::Starting);
         }
         self.compute.apply_event(RoleEvent::ServerEnded);
         let mut retry_delay = Duration::ZERO;
@@ -206,7 +207,11 @@ impl Supervisor<'_> {
 
     /// Returns the promoted server, or `None` once this compute is not a standby. A failed standby is not restarted,
     /// because the cause would likely recur: its error ends the swap.
-    async fn run_standby(&self, mut requests: mpsc::Receiver<StandbyRequest>) -> Option<Primary> {
+    async fn run_standby(
+        &self,
+        mut requests: mpsc::Receiver<StandbyRequest>,
+        status: &StatusPublisher,
+    ) -> Option<Primary> {
         let wait_for_end = || self.compute.wait_for_role(|role| role != Role::Standby);
         let start_standby = || async {
             tokio::select! {
@@ -222,6 +227,11 @@ impl Supervisor<'_> {
         };
         let mut standby = start_standby().await?;
         loop {
+            status.set_state(match &standby {
+                Ok(standby) => ComputeState::Standby { pid: standby.server.postmaster.get_pid(), is_ready: false },
+                // The swap reports the failure.
+                Err(_) => ComputeState::Starting,
+            });
             let wait_for_failure = async {
                 match &standby {
                     Ok(standby) => standby.wait_for_failure().await,

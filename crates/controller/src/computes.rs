@@ -68,7 +68,7 @@ fn build_record(
 ) -> ComputeRecord {
     let is_test_branch = priority == Priority::TestBranch;
     let primary = ComputeSpec { id: ComputeId(rand::random()), node, postgres_directory, is_test_branch };
-    ComputeRecord { branch, primary, replacement: None, standby: None }
+    ComputeRecord::new(branch, primary)
 }
 
 /// Places a server for a branch that has none.
@@ -91,7 +91,7 @@ pub fn build_restore_assignment(
 ) -> Result<ComputeRecord> {
     let compute = controller.computes.get_record(&source.id);
     // Warming would compete with the source's traffic for that host's cores and network.
-    let source_node = compute.as_ref().map(|compute| &compute.primary.node);
+    let source_node = compute.as_ref().map(|compute| &compute.get_primary().node);
     let reserve_among =
         |nodes| placement::reserve_compute_agent(controller, branch, Priority::Production, source_node, nodes);
     let standby = compute.as_ref().and_then(|compute| find_restore_standby(controller, compute));
@@ -113,7 +113,7 @@ pub async fn assign_compute(controller: &Controller, branch: BranchId, priority:
     }
     loop {
         let current = controller.metadata.get_record::<ComputeRecord>(&branch).await?;
-        if current.as_ref().is_some_and(|current| !is_superseded(&current.primary)) {
+        if current.as_ref().is_some_and(|current| !is_superseded(current.get_primary())) {
             return Ok(());
         }
         let record = names::get_live_branch(controller, branch).await?;
@@ -138,11 +138,11 @@ pub async fn wait_for_state(
             let compute = controller.metadata.get_record::<ComputeRecord>(&branch).await?;
             let compute = compute.ok_or_else(|| Error::unavailable("the server was stopped while it was starting"))?;
             let became_ready = controller.compute_statuses.wait_until(|statuses| {
-                let status = statuses.get_record(&(branch, compute.primary.id))?;
+                let status = statuses.get_record(&(branch, compute.get_primary().id))?;
                 if let Some(message) = status.state.get_failure() {
                     last_failure = Some(message.to_owned());
                 }
-                RunningCompute::from_state(&compute.primary, &status.state).filter(&is_ready)
+                RunningCompute::from_state(compute.get_primary(), &status.state).filter(&is_ready)
             });
             let was_replaced = controller.computes.wait_until(|computes| {
                 computes.get_record(&branch).filter(|cached| cached.revision > compute.revision)
@@ -179,8 +179,8 @@ pub async fn wait_for_compute(controller: &Controller, branch: BranchId) -> Resu
 /// just stopped.
 pub async fn ensure_production_server(controller: &Controller, branch: BranchId) -> Result<RunningCompute> {
     if let Some(compute) = controller.computes.get_record(&branch)
-        && let Some(status) = controller.compute_statuses.get_record(&(branch, compute.primary.id))
-        && let Some(running) = RunningCompute::from_state(&compute.primary, &status.state)
+        && let Some(status) = controller.compute_statuses.get_record(&(branch, compute.get_primary().id))
+        && let Some(running) = RunningCompute::from_state(compute.get_primary(), &status.state)
     {
         return Ok(running);
     }
@@ -207,7 +207,7 @@ pub async fn call_agent<C: Call>(
     timeout: Duration,
 ) -> Result<Option<C::Response>> {
     match controller.metadata.get_record::<ComputeRecord>(&branch).await? {
-        Some(compute) => controller.call_node(&compute.primary.node, request, timeout).await.map(Some),
+        Some(compute) => controller.call_node(&compute.get_primary().node, request, timeout).await.map(Some),
         None => Ok(None),
     }
 }

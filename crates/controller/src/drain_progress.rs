@@ -22,7 +22,7 @@ fn format_branch(controller: &Controller, id: BranchId) -> String {
 }
 
 fn describe_swap(controller: &Controller, compute: &ComputeRecord) -> String {
-    let progress = compute.replacement.as_ref().map_or("queued", |replacement| &replacement.progress);
+    let progress = compute.get_replacement().map_or("queued", |replacement| &replacement.progress);
     format!("the swap of {}: {progress}", format_branch(controller, compute.branch))
 }
 
@@ -33,8 +33,8 @@ pub async fn describe_agent_work(controller: &Controller, node: &NodeRecord) -> 
     // An assignment ends before its server does, so they are read in this order.
     let mut computes = metadata.list_records::<ComputeRecord>(&()).await?;
     computes.retain(|compute| compute.iterate_specs().any(|spec| spec.node == node.name));
-    let describe_compute = |compute: &Versioned<ComputeRecord>| match &compute.standby {
-        Some(standby) if standby.node == node.name && compute.replacement.is_none() => {
+    let describe_compute = |compute: &Versioned<ComputeRecord>| match compute.get_standby() {
+        Some(standby) if standby.node == node.name && compute.get_replacement().is_none() => {
             format!("the move of the standby of {}", format_branch(controller, compute.branch))
         }
         _ => describe_swap(controller, compute),

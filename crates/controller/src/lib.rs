@@ -103,7 +103,7 @@ const ENSURE_COMPUTE_TIMEOUT: Duration = Duration::from_secs(25);
 /// A start that waits for storage can outlast a client's login before it reports a failure.
 fn describe_slow_start(controller: &Controller, branch: BranchId) -> Error {
     let compute = controller.computes.get_record(&branch);
-    let node = compute.and_then(|compute| controller.nodes.get_record(&compute.primary.node));
+    let node = compute.and_then(|compute| controller.nodes.get_record(&compute.get_primary().node));
     let faults = node.iter().flat_map(|node| node.faults.iter().map(|fault| format!("; {}: {fault}", node.name)));
     Error::unavailable(format!("the branch's server is still starting{}", faults.collect::<String>()))
 }

@@ -39,7 +39,8 @@ pub fn count_assignments(controller: &Controller, role: NodeRole) -> HashMap<Nod
     match role {
         NodeRole::ComputeAgent => {
             let computes = controller.computes.list_records(&());
-            let specs = computes.iter().flat_map(|compute| std::iter::once(&compute.primary).chain(&compute.standby));
+            let specs =
+                computes.iter().flat_map(|compute| std::iter::once(compute.get_primary()).chain(compute.get_standby()));
             count_occurrences(specs.map(|spec| &spec.node))
         }
         NodeRole::PageServer => {
@@ -90,7 +91,9 @@ impl Reservations {
         let mut changes = computes.subscribe_changes();
         loop {
             if let Change::Put(compute) = changes.recv().await.expect("the cache outlives this call") {
-                self.0.lock().retain(|branch, (node, ..)| (*branch, &*node) != (compute.branch, &compute.primary.node));
+                self.0
+                    .lock()
+                    .retain(|branch, (node, ..)| (*branch, &*node) != (compute.branch, &compute.get_primary().node));
             }
         }
     }
@@ -190,7 +193,7 @@ pub fn reserve_compute_agent(
     reservations.retain(|other, (.., reserved_at)| *other != branch && reserved_at.elapsed() < RESERVATION_LIFETIME);
     // A test branch's server that moves has production's priority.
     let is_test_branch = priority == Priority::TestBranch
-        || controller.computes.get_record(&branch).is_some_and(|compute| compute.primary.is_test_branch);
+        || controller.computes.get_record(&branch).is_some_and(|compute| compute.get_primary().is_test_branch);
     let demand = CacheDemand::from_branch(controller, branch, is_test_branch);
     let reserved: Vec<_> = reservations.values().map(|(node, demand, _)| (node.clone(), *demand)).collect();
     let agents = rank_agents(controller, priority, demand, avoided_node, &reserved)?;

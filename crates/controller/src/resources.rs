@@ -56,7 +56,7 @@ impl HostDemands {
     pub fn load(controller: &Controller, reservations: &[(NodeName, CacheDemand)]) -> Self {
         let computes = controller.computes.list_records(&());
         let assignments = computes.iter().flat_map(|compute| {
-            let specs = std::iter::once(&compute.primary).chain(&compute.standby);
+            let specs = std::iter::once(compute.get_primary()).chain(compute.get_standby());
             specs.map(|spec| {
                 (spec.node.clone(), CacheDemand::from_branch(controller, compute.branch, spec.is_test_branch))
             })

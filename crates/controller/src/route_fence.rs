@@ -74,7 +74,8 @@ async fn confirm_or_fence<C: Call<Response = ()>>(
             let is_last_attempt = first_failure_time.is_some_and(|time| start_time >= time + AGENT_TIMEOUT);
             let remaining_wait = wait_deadline.saturating_duration_since(start_time);
             let timeout = remaining_wait + if is_last_attempt { LAST_ATTEMPT_TIMEOUT } else { AGENT_TIMEOUT };
-            let Err(error) = controller.call_node(&compute.primary.node, &build_call(remaining_wait), timeout).await
+            let Err(error) =
+                controller.call_node(&compute.get_primary().node, &build_call(remaining_wait), timeout).await
             else {
                 return Ok(());
             };
@@ -83,9 +84,9 @@ async fn confirm_or_fence<C: Call<Response = ()>>(
                 tokio::time::sleep(RETRY_DELAY).await;
                 continue;
             }
-            check_own_link(controller, &compute.primary.node).await?;
+            check_own_link(controller, &compute.get_primary().node).await?;
             // This controller's link can have returned just before the first check.
-            if !std::mem::replace(&mut has_checked_link, true) && controller.is_reachable(&compute.primary.node) {
+            if !std::mem::replace(&mut has_checked_link, true) && controller.is_reachable(&compute.get_primary().node) {
                 continue;
             }
             tracing::warn!(%error, %branch, "a server did not confirm a route change");
@@ -108,7 +109,7 @@ async fn confirm_or_fence<C: Call<Response = ()>>(
             return controller.log.fence_writer(&log).await.map(drop);
         }
         // A server that has replaced the silent one gets the whole timeout.
-        let get_id = |compute: &ComputeRecord| compute.primary.id;
+        let get_id = |compute: &ComputeRecord| compute.get_primary().id;
         if metadata.get_record(&branch).await?.as_deref().map(get_id) != compute.as_deref().map(get_id) {
             (first_failure_time, has_checked_link) = (None, false);
         }

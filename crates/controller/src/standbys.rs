@@ -12,7 +12,7 @@ const START_SECONDS: u64 = 2;
 
 /// Returns the standby, if its host can take a new server.
 pub fn find_usable_standby<'a>(controller: &Controller, compute: &'a ComputeRecord) -> Option<&'a ComputeSpec> {
-    compute.standby.as_ref().filter(|standby| {
+    compute.get_standby().filter(|standby| {
         let status = controller.compute_statuses.get_record(&(compute.branch, standby.id));
         controller.nodes.get_record(&standby.node).is_some_and(|node| node.is_eligible_for(NodeRole::ComputeAgent))
             && !status.is_some_and(|status| status.is_faulty())
@@ -26,25 +26,27 @@ pub fn find_restore_standby<'a>(controller: &Controller, compute: &'a ComputeRec
         |spec: &ComputeSpec| controller.compute_statuses.get_record(&(compute.branch, spec.id))?.storage_fault.clone();
     let has_shared_fault = |standby: &&ComputeSpec| {
         controller.nodes.get_record(&standby.node).is_some_and(|node| node.is_eligible_for(NodeRole::ComputeAgent))
-            && get_fault(standby).is_some_and(|fault| get_fault(&compute.primary) == Some(fault))
+            && get_fault(standby).is_some_and(|fault| get_fault(compute.get_primary()) == Some(fault))
     };
-    find_usable_standby(controller, compute).or_else(|| compute.standby.as_ref().filter(has_shared_fault))
+    find_usable_standby(controller, compute).or_else(|| compute.get_standby().filter(has_shared_fault))
 }
 
 /// Estimates a restore of `branch` to a recent time, from the part of its hot set that must cross the network.
 pub fn estimate_readiness(controller: &Controller, branch: BranchId) -> api::RestoreReadiness {
     let compute = controller.computes.get_record(&branch);
     let get_cache = |spec: &ComputeSpec| Some(controller.compute_statuses.get_record(&(branch, spec.id))?.cache);
-    let primary_cache = compute.as_ref().and_then(|compute| get_cache(&compute.primary)).unwrap_or_default();
+    let primary_cache = compute.as_ref().and_then(|compute| get_cache(compute.get_primary())).unwrap_or_default();
     let usable_standby = compute.as_ref().and_then(|compute| find_usable_standby(controller, compute));
     let standby_cache = usable_standby.and_then(get_cache).unwrap_or_default();
     let [hot_set_bytes, local_bytes] =
         [primary_cache, standby_cache].map(|cache| cache.hot_page_count * PAGE_SIZE as u64);
     let remote_megabytes = hot_set_bytes.saturating_sub(local_bytes) >> 20;
-    let standbys = compute.iter().flat_map(|compute| &compute.standby).map(|spec| api::Standby {
+    let standby_pid = usable_standby
+        .and_then(|spec| controller.compute_statuses.get_record(&(branch, spec.id))?.state.get_ready_standby_pid());
+    let standbys = compute.iter().filter_map(|compute| compute.get_standby()).map(|spec| api::Standby {
         node: spec.node.to_string(),
-        ready: standby_cache.standby_pid.is_some(),
-        pid: standby_cache.standby_pid,
+        ready: standby_pid.is_some(),
+        pid: standby_pid,
         local_bytes,
     });
     api::RestoreReadiness {

@@ -196,7 +196,7 @@ async fn end_owner_sessions(controller: &Controller, token_name: &String) {
     let computes = controller.computes.list_records(&());
     let revocations = computes.iter().filter(|compute| is_owned(&compute.branch)).map(|compute| async move {
         let call = RevokeStaleLogin { branch: compute.branch };
-        if let Err(error) = controller.call_node(&compute.primary.node, &call, REVOCATION_TIMEOUT).await {
+        if let Err(error) = controller.call_node(&compute.get_primary().node, &call, REVOCATION_TIMEOUT).await {
             tracing::warn!(token = token_name, branch = %compute.branch, %error, "a server did not confirm a revocation");
         }
     });

@@ -90,10 +90,11 @@ pub async fn list_branches(
         metadata.list_records::<ComputeStatusRecord>(prefix),
     )?;
     branches.sort_by_key(|branch| branch.created_at);
-    let specs: HashMap<_, _> = computes.iter().map(|compute| (compute.primary.id, &compute.primary)).collect();
-    let primaries: HashMap<_, _> = computes.iter().map(|compute| (compute.branch, &compute.primary)).collect();
+    let specs: HashMap<_, _> =
+        computes.iter().map(|compute| (compute.get_primary().id, compute.get_primary())).collect();
+    let primaries: HashMap<_, _> = computes.iter().map(|compute| (compute.branch, compute.get_primary())).collect();
     let replacements: HashMap<_, _> =
-        computes.iter().filter_map(|compute| Some((compute.branch, compute.replacement.as_ref()?))).collect();
+        computes.iter().filter_map(|compute| Some((compute.branch, compute.get_replacement()?))).collect();
     let find_running = |status: &Versioned<ComputeStatusRecord>| {
         Some((
             status.branch,

@@ -98,12 +98,12 @@ impl Cluster {
 
     pub fn find_servers(&self, branch: BranchId) -> Option<BranchServers> {
         let record = self.computes.get_record(&branch)?;
-        let compute = record.primary.id;
+        let compute = record.get_primary().id;
         let status = self.statuses.get_record(&(branch, compute));
         let state = status.as_ref().map(|status| &status.state);
         Some(BranchServers {
             primary: compute,
-            replacement: record.replacement.as_ref().map(|replacement| replacement.spec.id),
+            replacement: record.get_replacement().map(|replacement| replacement.spec.id),
             running_server: match state {
                 Some(ComputeState::Running { address, pid, .. }) => {
                     Some(ServerAddress { compute, address: address.clone(), pid: *pid })
@@ -189,8 +189,8 @@ impl Cluster {
     /// Calls the compute agent of the target's server, which a swap promotes before the metadata names it as the primary.
     pub async fn call_agent<C: Call>(&self, target: &Target, call: &C) -> Result<C::Response> {
         let agent = self.computes.get_record(&target.branch).and_then(|record| {
-            let replacement = record.replacement.as_ref().map(|replacement| &replacement.spec);
-            let spec = replacement.filter(|spec| spec.id == target.server.compute).unwrap_or(&record.primary);
+            let replacement = record.get_replacement().map(|replacement| &replacement.spec);
+            let spec = replacement.filter(|spec| spec.id == target.server.compute).unwrap_or(record.get_primary());
             self.nodes.get_record(&spec.node)
         });
         let agent = agent.ok_or_else(|| Error::unavailable("the branch has no compute agent"))?;

@@ -15,7 +15,8 @@ use object_store::{ObjectMeta, ObjectStore, ObjectStoreExt};
 use serde::{Deserialize, Serialize};
 
 const PREFIX: &str = "metadata";
-pub const FORMAT_VERSION: u32 = 1;
+/// Version 2 differs only in that releases without metadata migrations refuse it.
+pub const FORMAT_VERSION: u32 = 2;
 
 /// Orders the states of etcd.
 #[derive(Clone, Copy, Debug, Default)]
@@ -65,9 +66,9 @@ impl Backup {
             let json =
                 zstd::decode_all(&object.bytes().await.map_err(Error::unavailable)?[..]).map_err(Error::corruption)?;
             match serde_json::from_slice::<Self>(&json).map_err(Error::corruption)? {
-                backup if backup.format_version == FORMAT_VERSION => Ok(backup),
+                backup if backup.format_version <= FORMAT_VERSION => Ok(backup),
                 Self { format_version, .. } => {
-                    Err(Error::refused(format!("format_version={format_version} is not {FORMAT_VERSION}")))
+                    Err(Error::refused(format!("format_version={format_version} exceeds {FORMAT_VERSION}")))
                 }
             }
         };

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use branchline_metadata::migrations::{get_latest_format, run_required_migrations};
 use branchline_metadata::records::{ArchivingRecord, BranchRecord, ClusterRecord, LogRecord, UNDO_WINDOW};
 use branchline_metadata::store::{Condition, Operation};
 use branchline_metadata::{KEY_ROOT, Metadata, Record, Transaction, format_key};
@@ -24,7 +25,7 @@ const NOT_EMPTY_MESSAGE: &str = "etcd already holds a cluster's metadata; restor
 
 async fn try_claim_metadata(metadata: &Metadata, objects: &dyn ObjectStore) -> Result<()> {
     if metadata.get_record::<ClusterRecord>(&()).await?.is_none() && !has_backups(objects).await? {
-        let transaction = Transaction::new().require_absent::<ClusterRecord>(&());
+        let transaction = Transaction::new().require_absent::<ClusterRecord>(&()).put_record(&get_latest_format());
         metadata.commit_transaction(transaction.put_record(&ClusterRecord::default())).await?;
     }
     metadata.get_record::<ClusterRecord>(&()).await?.map(drop).ok_or_else(|| Error::refused(EMPTY_ETCD_MESSAGE))
@@ -87,6 +88,7 @@ impl MetadataSnapshot {
                 backup.entries.entry(key).or_insert(value);
             }
         }
+        migrate_entries(&mut backup).await?;
         backup.entries.remove(&format_key::<ClusterRecord>(&()));
         update_records(&mut backup, |log: &mut LogRecord| log.may_lack_epochs = true)?;
         update_records(&mut backup, ArchivingRecord::skip_lost_timelines)?;
@@ -135,6 +137,18 @@ impl MetadataSnapshot {
         }
         Ok(RestoredMetadata { record_count: batches.iter().map(Vec::len).sum::<usize>() + 1, backup_time: created_at })
     }
+}
+
+async fn migrate_entries(backup: &mut Backup) -> Result<()> {
+    let copy = Metadata::create_in_memory();
+    let build_put = |(key, value): (_, Option<String>)| Some(Operation::Put { key, value: value?.into_bytes() });
+    let puts = std::mem::take(&mut backup.entries).into_iter().filter_map(build_put).collect();
+    copy.get_store().commit_transaction(Vec::new(), puts).await?;
+    run_required_migrations(&copy).await?;
+    for entry in copy.get_store().list_entries(KEY_ROOT).await?.0 {
+        backup.entries.insert(entry.key, Some(String::from_utf8(entry.value).map_err(Error::corruption)?));
+    }
+    Ok(())
 }
 
 fn update_records<R: Record>(backup: &mut Backup, update_record: impl Fn(&mut R)) -> Result<()> {

@@ -31,6 +31,7 @@ struct Table<R> {
 impl<R: Record> Table<R> {
     fn apply_event(&mut self, event: Event) -> Result<()> {
         let change = match event {
+            Event::Put(entry) if !entry.is_record() => None,
             Event::Put(entry) if self.records.get(&entry.key).is_some_and(|old| old.revision >= entry.revision) => None,
             Event::Put(entry) => {
                 let record = Arc::new(Versioned::<R>::decode_entry(&entry)?);

@@ -53,7 +53,7 @@ impl Metadata {
     /// Returns one snapshot of the records under `prefix`, in key order. The prefix `&()` selects the whole table.
     pub async fn list_records<R: Record>(&self, prefix: &impl RecordKey) -> Result<Vec<Versioned<R>>> {
         let (entries, _) = self.store.list_entries(&format_key::<R>(prefix)).await?;
-        entries.iter().map(Versioned::decode_entry).collect()
+        entries.iter().filter(|entry| entry.is_record()).map(Versioned::decode_entry).collect()
     }
 
     /// Returns the new revision, or `None` if a condition failed.

@@ -22,6 +22,7 @@ mod backup_barrier;
 mod backup_progress;
 mod cache;
 mod client;
+pub mod migrations;
 pub mod pins;
 mod record;
 pub mod records;

@@ -9,7 +9,6 @@ use serde::de::DeserializeOwned;
 
 use crate::store::Entry;
 
-/// The stored format's version is part of every key.
 pub const KEY_ROOT: &str = "branchline/v1/";
 
 /// etcd's cluster-wide modification counter. It is positive.

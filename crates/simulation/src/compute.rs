@@ -116,7 +116,7 @@ impl Agent {
     async fn open_writer(&self, branch: BranchId, compute: ComputeId) -> Result<Arc<Writer>> {
         let load_authority = || async {
             let record = self.context.metadata.get_record::<ComputeRecord>(&branch).await?;
-            let record = record.filter(|record| record.primary.id == compute);
+            let record = record.filter(|record| record.get_primary().id == compute);
             Ok(Transaction::new().require_unchanged(&record.ok_or_else(|| Error::fenced("the compute was replaced"))?))
         };
         let id = ComputeId(rand::random());
@@ -129,7 +129,7 @@ impl Agent {
 
     /// Returns only on failure.
     async fn write_transactions(&self, record: &ComputeRecord, status: &StatusPublisher) -> Result<()> {
-        let writer = self.open_writer(record.branch, record.primary.id).await?;
+        let writer = self.open_writer(record.branch, record.get_primary().id).await?;
         self.writers.lock().insert(record.branch, writer.clone());
         let address = String::new();
         let postgres_version = String::new();
@@ -155,7 +155,7 @@ impl Agent {
 
     async fn run_compute(&self, record: &ComputeRecord) {
         let branch = record.branch;
-        let id = record.primary.id;
+        let id = record.get_primary().id;
         let node = self.context.name.clone();
         let state = ComputeState::Starting;
         let idle_since = None;
@@ -181,8 +181,9 @@ impl Agent {
                 sleep(RETRY_DELAY).await;
             }
         };
-        let is_replaced =
-            |computes: &TableCache<ComputeRecord>| computes.get_record(&branch).is_none_or(|new| new.primary.id != id);
+        let is_replaced = |computes: &TableCache<ComputeRecord>| {
+            computes.get_record(&branch).is_none_or(|new| new.get_primary().id != id)
+        };
         tokio::select! {
             () = restart_writers => {}
             () = self.computes.wait_until(|computes| is_replaced(computes).then_some(())) => {}
@@ -198,13 +199,13 @@ impl Agent {
         let mut started_ids = Vec::new();
         loop {
             let is_new = |record: &ComputeRecord| {
-                record.primary.node == self.context.name && !started_ids.contains(&record.primary.id)
+                record.get_primary().node == self.context.name && !started_ids.contains(&record.get_primary().id)
             };
             let find_new =
                 |computes: &TableCache<_>| computes.list_records(&()).into_iter().find(|record| is_new(record));
             let record = self.computes.wait_until(find_new).await;
             let agent = self.clone();
-            started_ids.push(record.primary.id);
+            started_ids.push(record.get_primary().id);
             tokio::spawn(async move { agent.run_compute(&record).await });
         }
     }

@@ -37,7 +37,7 @@ pub async fn check_partition(cluster: &Cluster, database: DatabaseId, partition:
     };
     sleep(SETTLING_DURATION.mul_f64(rand::random())).await;
     let computes = cluster.metadata.watch_table::<ComputeRecord>().await?;
-    let get_primary = || computes.list_records(&database)[0].primary.clone();
+    let get_primary = || computes.list_records(&database)[0].get_primary().clone();
     let mut primary = get_primary();
     let start = Instant::now();
     let mut hosts = list_hosts(NodeRole::ComputeAgent);

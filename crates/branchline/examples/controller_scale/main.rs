@@ -228,7 +228,7 @@ async fn main() -> Result<()> {
     }
 
     let list_owners: fn(&ShardMapRecord) -> Vec<&NodeName> = |map| map.shards.iter().map(|shard| &shard.node).collect();
-    let list_agents: fn(&ComputeRecord) -> Vec<&NodeName> = |compute| vec![&compute.primary.node];
+    let list_agents: fn(&ComputeRecord) -> Vec<&NodeName> = |compute| vec![&compute.get_primary().node];
     for (page_server_count, agent_count) in [(1, 1), (page_servers.len() / 3, agents.len() / 3)] {
         time_failover("page servers", &mut page_servers, page_server_count, &shard_maps, list_owners).await?;
         time_failover("compute agents", &mut agents, agent_count, &computes, list_agents).await?;

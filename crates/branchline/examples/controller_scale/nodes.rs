@@ -112,8 +112,8 @@ pub async fn report_statuses(metadata: Metadata) -> Result<()> {
         let started_at = Timestamp::now();
         let status = ComputeStatusRecord {
             branch: compute.branch,
-            id: compute.primary.id,
-            node: compute.primary.node.clone(),
+            id: compute.get_primary().id,
+            node: compute.get_primary().node.clone(),
             state: ComputeState::Running {
                 address,
                 pid: 0,

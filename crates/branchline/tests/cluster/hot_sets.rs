@@ -9,7 +9,7 @@ use crate::harness::{TIMEOUT, TestCluster};
 /// Takes the first step of a swap, and returns the pages that the running agents have published.
 async fn publish_hot_set(cluster: &TestCluster) -> f64 {
     let metadata = cluster.open_metadata();
-    let primary = metadata.list_records::<ComputeRecord>(&()).await.unwrap().remove(0).value.primary;
+    let primary = metadata.list_records::<ComputeRecord>(&()).await.unwrap().remove(0).get_primary().clone();
     let node = metadata.get_required::<NodeRecord>(&primary.node).await.unwrap();
     let call = PublishServerState { compute: primary.id };
     cluster.open_rpc_client().send_call(&node.control_address, &call, TIMEOUT).await.unwrap();

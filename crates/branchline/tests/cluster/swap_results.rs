@@ -54,13 +54,13 @@ async fn swap_that_restarts_the_server_says_so_and_stops_a_fleet_run() {
     let kill_old_server = async {
         wait_until("the swap has begun", async || {
             let records = metadata.list_records::<ComputeRecord>(&()).await.unwrap();
-            records.iter().any(|record| record.replacement.is_some())
+            records.iter().any(|record| record.get_replacement().is_some())
         })
         .await;
         // The replacement becomes the primary without a switch, as after the loss of the old host.
         signal_process_tree(first_pid as i32, Signal::STOP);
         for record in metadata.list_records::<ComputeRecord>(&()).await.unwrap() {
-            let Some(replacement) = &record.replacement else { continue };
+            let Some(replacement) = record.get_replacement() else { continue };
             let promotion: Transaction = replacement.spec.build_promotion(&metadata, record.branch).await.unwrap();
             metadata.commit_transaction(promotion).await.unwrap().unwrap();
         }

@@ -36,13 +36,14 @@ impl ManualSwap {
         create_accounts(&cluster, "64MB").await;
         let metadata = cluster.open_metadata();
         let writers = Writers::start(&cluster, may_reconnect).await;
-        let ComputeRecord { branch, primary: old, .. } =
-            metadata.list_records::<ComputeRecord>(&()).await.unwrap().remove(0).value;
+        let current = metadata.list_records::<ComputeRecord>(&()).await.unwrap().remove(0);
+        let (branch, old) = (current.branch, current.get_primary());
         let node = cluster.list_node_names(Role::ComputeAgent).into_iter().find(|name| *name != old.node.0).unwrap();
         let new = ComputeSpec { id: ComputeId(1), node: NodeName(node), ..old.clone() };
         let add_replacement = |record: &mut ComputeRecord| {
             let expires_at = Timestamp::now() + TIMEOUT * 10;
-            record.replacement = Some(Replacement { spec: new.clone(), expires_at, progress: String::new() });
+            *record =
+                record.with_replacement(Some(Replacement { spec: new.clone(), expires_at, progress: String::new() }));
             Ok(())
         };
         let record = metadata.update_record(&branch, add_replacement).await.unwrap();
@@ -56,7 +57,7 @@ impl ManualSwap {
     }
 
     async fn repeat_attempts(&self, replacement_address: String, gateway_addresses: Vec<String>) {
-        let old = &self.record.primary;
+        let old = self.record.get_primary();
         let request = AttemptSwitch {
             compute: old.id,
             replacement: self.new.id,
@@ -107,7 +108,7 @@ impl ManualSwap {
     async fn verify_outcome(mut self, expected_primary: ComputeId) {
         self.writers.wait_for_commits().await;
         let record = self.metadata.get_required::<ComputeRecord>(&self.record.branch).await.unwrap();
-        assert_eq!(record.primary.id, expected_primary);
+        assert_eq!(record.get_primary().id, expected_primary);
         self.writers.stop_and_verify(&self.cluster).await;
     }
 }
@@ -120,13 +121,15 @@ async fn lost_handover_restarts_the_old_server_and_cannot_be_used_later() {
     swap.promote_standby(&promotion).await.unwrap_err();
 
     let expire_replacement = |record: &mut ComputeRecord| {
-        record.replacement.as_mut().unwrap().expires_at = Timestamp::now() - Duration::from_secs(60);
+        let expires_at = Timestamp::now() - Duration::from_secs(60);
+        *record =
+            record.with_replacement(Some(Replacement { expires_at, ..record.get_replacement().unwrap().clone() }));
         Ok(())
     };
     swap.metadata.update_record(&swap.record.branch, expire_replacement).await.unwrap();
     let is_cleaned_up = async || swap.metadata.list_records::<ReaderPinRecord>(&()).await.unwrap().is_empty();
     wait_until("a controller has removed the standby's pin", is_cleaned_up).await;
-    let old_id = swap.record.primary.id;
+    let old_id = swap.record.get_primary().id;
     swap.verify_outcome(old_id).await;
 }
 
@@ -136,7 +139,7 @@ async fn promotion_needs_neither_the_old_host_nor_a_call_to_the_gateways() {
     let promotion = swap.release_writer().await;
     // The controller would otherwise replace the dead server itself.
     swap.cluster.signal_node("controller-1", Signal::STOP);
-    swap.cluster.kill_nodes(&[&swap.record.primary.node.0]).await;
+    swap.cluster.kill_nodes(&[&swap.record.get_primary().node.0]).await;
     swap.promote_standby(&promotion).await.unwrap();
     swap.cluster.signal_node("controller-1", Signal::CONT);
     let new_id = swap.new.id;
@@ -148,7 +151,7 @@ async fn loss_of_the_new_host_after_the_release_restarts_the_old_server() {
     let swap = ManualSwap::start(true).await;
     swap.release_writer().await;
     swap.cluster.kill_nodes(&[&swap.new.node.0]).await;
-    let old_id = swap.record.primary.id;
+    let old_id = swap.record.get_primary().id;
     swap.verify_outcome(old_id).await;
 }
 
@@ -158,7 +161,7 @@ async fn loss_of_the_new_host_between_its_reply_and_its_record_restarts_the_old_
     let (address, _promotions) = swap.start_proxy(true).await;
     swap.repeat_attempts(address, Vec::new()).await;
     swap.cluster.kill_nodes(&[&swap.new.node.0]).await;
-    let old_id = swap.record.primary.id;
+    let old_id = swap.record.get_primary().id;
     swap.verify_outcome(old_id).await;
 }
 

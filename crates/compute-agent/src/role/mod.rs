@@ -31,8 +31,8 @@ pub enum Assignment {
 impl Assignment {
     pub fn from_record(record: Option<&ComputeRecord>, id: ComputeId) -> Self {
         let Some(record) = record else { return Self::Stopped };
-        let replacement = record.replacement.as_ref().map(|replacement| replacement.spec.id);
-        Self::from_ids(record.primary.id, replacement, record.standby.as_ref().map(|standby| standby.id), id)
+        let replacement = record.get_replacement().map(|replacement| replacement.spec.id);
+        Self::from_ids(record.get_primary().id, replacement, record.get_standby().map(|standby| standby.id), id)
     }
 
     fn from_ids(primary: ComputeId, replacement: Option<ComputeId>, standby: Option<ComputeId>, id: ComputeId) -> Self {

@@ -90,16 +90,16 @@ impl Standby {
 /// Makes a ready standby the primary in place of `primary`, whose server has crashed and would restart with a cold
 /// cache. Returns whether it did.
 pub async fn assign_ready_standby(records: &Records, branch: BranchId, primary: ComputeId) -> Result<bool> {
-    let is_current = |record: &ComputeRecord| record.primary.id == primary && record.replacement.is_none();
+    let is_current = |record: &ComputeRecord| record.get_primary().id == primary && record.get_replacement().is_none();
     let Some(record) = records.assignments.get_record(&branch).filter(|record| is_current(record)) else {
         return Ok(false);
     };
-    let Some(standby) = &record.standby else { return Ok(false) };
+    let Some(standby) = record.get_standby() else { return Ok(false) };
     let metadata = &records.metadata;
     let node = records.nodes.get_record(&standby.node);
     let status = metadata.get_record::<ComputeStatusRecord>(&(branch, standby.id)).await?;
     if !node.is_some_and(|node| node.is_eligible_for(NodeRole::ComputeAgent))
-        || !status.is_some_and(|status| status.cache.standby_pid.is_some() && !status.is_faulty())
+        || !status.is_some_and(|status| status.state.get_ready_standby_pid().is_some() && !status.is_faulty())
     {
         return Ok(false);
     }

@@ -78,7 +78,7 @@ impl LagMarker {
 }
 
 pub struct Standby {
-    pub(super) server: Server,
+    pub server: Server,
     pub(super) feed: WalFeed,
     pub(super) writer: PreparedWalWriter,
     /// Opened in advance, for the promotion.

@@ -50,10 +50,11 @@ impl StandingStandby<'_> {
             let cache_bytes = factory.cluster.records.get_cache_bytes(spec.branch);
             match spec.ignored_settings.retry_start(|| Standby::start(factory, spec, true)).await {
                 Ok(standby) => {
-                    status.set_state(ComputeState::Starting);
+                    status
+                        .set_state(ComputeState::Standby { pid: standby.server.postmaster.get_pid(), is_ready: false });
                     let Err(reason) = self.follow_primary(slot.insert(standby), cache_bytes).await;
                     tracing::info!(%reason, "restarting the standby");
-                    status.update_cache(|cache| cache.standby_pid = None);
+                    status.set_state(ComputeState::Starting);
                     slot.take().expect("it was just inserted").stop_server().await;
                 }
                 Err(error) => {
@@ -104,11 +105,9 @@ impl StandingStandby<'_> {
             let is_warm = standby.warming_time.is_some() && !standby.server.poll_huge_pages(0);
             let is_current = standby.has_left_first_page() && standby.lag_marker.get_lag(replay_lsn) < MAX_READY_LAG;
             let hot_keys = progress.hot_keys.filter(|_| version_lag.get_lag(progress.ingested_lsn) < MAX_READY_LAG);
-            self.status.update_cache(|cache| {
-                cache.standby_pid =
-                    (is_warm && is_current && has_all_settings).then(|| standby.server.postmaster.get_pid());
-                cache.hot_page_count = hot_keys.map_or(0, |keys| keys.len() as u64);
-            });
+            let is_ready = is_warm && is_current && has_all_settings;
+            self.status.update_cache(|cache| cache.hot_page_count = hot_keys.map_or(0, |keys| keys.len() as u64));
+            self.status.set_state(ComputeState::Standby { pid: standby.server.postmaster.get_pid(), is_ready });
             if let Ok(error) = timeout(CHECK_INTERVAL, standby.wait_for_failure()).await {
                 return Err(error);
             }

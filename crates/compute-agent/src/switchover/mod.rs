@@ -159,7 +159,7 @@ impl Attempt<'_> {
                 return Err(Error::unavailable("the swap was abandoned"));
             }
             match self.assignments.get_record(&self.compute.branch) {
-                Some(record) if record.primary.id == promotion.compute => Ok(()),
+                Some(record) if record.get_primary().id == promotion.compute => Ok(()),
                 _ => Err(Error::unavailable("a third server has become the primary")),
             }
         };

@@ -163,7 +163,7 @@ async fn drop_stale_slots(
 /// Returns `Unavailable` if only this controller is cut off from a node of `branches`. Another one then decides the outcome.
 async fn check_own_links(controller: &Controller, branches: [BranchId; 2]) -> Result<()> {
     let servers = branches.iter().filter_map(|branch| controller.computes.get_record(branch));
-    let mut nodes: Vec<_> = servers.map(|compute| compute.primary.node.clone()).collect();
+    let mut nodes: Vec<_> = servers.map(|compute| compute.get_primary().node.clone()).collect();
     let shard_map = controller.metadata.get_required::<ShardMapRecord>(&branches[0].get_database()).await?;
     nodes.extend(shard_map.shards.first().map(|shard| shard.node.clone()));
     try_join_all(nodes.iter().map(|node| crate::computes::check_own_link(controller, node))).await.map(drop)

@@ -169,7 +169,7 @@ async fn get_swap_progress(
 ) -> ApiResult<Option<String>> {
     let database = find_database(&controller, &database).await?;
     let compute = controller.computes.get_record(&find_branch(&controller, &database, &branch).await?.id);
-    Ok(Json(compute.and_then(|compute| Some(compute.replacement.as_ref()?.progress.clone()))))
+    Ok(Json(compute.and_then(|compute| Some(compute.get_replacement()?.progress.clone()))))
 }
 
 #[utoipa::path(get, path = "/v1/databases/{database}/branches/{branch}/uri", params(UriQuery), responses((status = OK, body = Uri)))]

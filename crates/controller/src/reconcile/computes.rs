@@ -69,7 +69,7 @@ impl ComputeReconciler {
         self.server_failures.retain_branches(|branch| self.controller.computes.get_record(branch).is_some());
         for compute in self.controller.computes.list_records(&()) {
             let idle_limit = (!production_branches.contains(&compute.branch)).then_some(idle_limit);
-            let has_other_agent = agents.iter().any(|agent| agent.name != compute.primary.node);
+            let has_other_agent = agents.iter().any(|agent| agent.name != compute.get_primary().node);
             self.reconcile_compute(compute, idle_limit, has_other_agent);
         }
         self.complete_route_changes();
@@ -90,7 +90,7 @@ impl ComputeReconciler {
         has_other_agent: bool,
     ) {
         let branch = compute.branch;
-        let spec = &compute.primary;
+        let spec = compute.get_primary();
         let status = self.controller.compute_statuses.get_record(&(branch, spec.id));
         let node = self.controller.nodes.get_record(&spec.node);
         let is_stopping = node.as_ref().is_some_and(|node| node.faults.contains(&NodeFault::Stopping));
@@ -99,8 +99,9 @@ impl ComputeReconciler {
             // The status stays until the server has saved its unlogged relations.
             None => is_stopping.then_some(Fault::StoppingAgent),
             Some(status) => self.server_failures.find_fault(status, Instant::now()).or_else(|| {
-                let is_starting =
-                    status.state == ComputeState::Starting && !is_stopping && compute.replacement.is_none();
+                let is_starting = matches!(status.state, ComputeState::Starting | ComputeState::Standby { .. })
+                    && !is_stopping
+                    && compute.get_replacement().is_none();
                 (is_starting && self.controller.recent_faults.has_lasting_fault(&spec.node))
                     .then_some(Fault::FaultyHost)
             }),
@@ -113,7 +114,7 @@ impl ComputeReconciler {
             && spec.is_test_branch
             && CacheDemand::is_larger_for_production(&self.controller, branch);
 
-        if is_idle && compute.replacement.is_none() && fault.is_none() {
+        if is_idle && compute.get_replacement().is_none() && fault.is_none() {
             self.idle_stops
                 .start_step(branch, |controller| async move { stop_idle_compute(&controller, &compute).await });
         } else if let Some(fault) = fault.filter(|_| has_other_agent) {
@@ -123,7 +124,7 @@ impl ComputeReconciler {
                 _ => &self.comparisons,
             };
             runner.start_step(branch, |controller| async move { replace_compute(&controller, &compute, fault).await });
-        } else if compute.replacement.as_ref().is_some_and(|new| !self.controller.is_reachable(&new.spec.node)) {
+        } else if compute.get_replacement().is_some_and(|new| !self.controller.is_reachable(&new.spec.node)) {
             self.failovers
                 .start_step(branch, |controller| async move { abandon_lost_successor(&controller, &compute).await });
         } else if needs_larger_cache || (node.is_some_and(|node| node.is_draining) && has_other_agent) {
@@ -161,8 +162,8 @@ async fn stop_idle_compute(controller: &Controller, compute: &ComputeRecord) -> 
         return Ok(());
     }
     tracing::info!(%branch, "stopping an idle server");
-    let call = StopIdleCompute { branch, compute: compute.primary.id, branch_revision };
-    controller.call_node(&compute.primary.node, &call, IDLE_STOP_TIMEOUT).await
+    let call = StopIdleCompute { branch, compute: compute.get_primary().id, branch_revision };
+    controller.call_node(&compute.get_primary().node, &call, IDLE_STOP_TIMEOUT).await
 }
 
 fn is_database_deleted(controller: &Controller, branch: BranchId) -> bool {
@@ -172,7 +173,7 @@ fn is_database_deleted(controller: &Controller, branch: BranchId) -> bool {
 async fn move_compute(controller: &Controller, compute: &ComputeRecord) -> Result<()> {
     // The step may have been queued for a long time.
     let current = controller.metadata.get_record::<ComputeRecord>(&compute.branch).await?;
-    if current.is_some_and(|current| current.primary.id == compute.primary.id) {
+    if current.is_some_and(|current| current.get_primary().id == compute.get_primary().id) {
         swap::swap_compute(controller, &RequestId::generate(), compute.branch, &SwapCompute::default()).await?;
     }
     Ok(())

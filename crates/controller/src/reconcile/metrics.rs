@@ -31,7 +31,8 @@ fn check_primary_status(
     predicate: fn(&ComputeStatusRecord) -> bool,
 ) -> bool {
     let compute = controller.computes.get_record(&branch);
-    let status = compute.and_then(|compute| controller.compute_statuses.get_record(&(branch, compute.primary.id)));
+    let status =
+        compute.and_then(|compute| controller.compute_statuses.get_record(&(branch, compute.get_primary().id)));
     status.is_some_and(|status| predicate(&status))
 }
 

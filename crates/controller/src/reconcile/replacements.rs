@@ -97,7 +97,7 @@ fn build_storage_check(controller: &Controller, branch: BranchId) -> FindStorage
 /// current host fails to, so that a storage node's own failure or recovery in between moves nothing.
 async fn list_better_hosts(controller: &Controller, current: &ComputeRecord, fault: Fault) -> Result<Vec<NodeName>> {
     let request = &build_storage_check(controller, current.branch);
-    let old_node = &current.primary.node;
+    let old_node = &current.get_primary().node;
     let check_host = |node: NodeName| async move {
         match controller.call_node(&node, request, STORAGE_CHECK_TIMEOUT).await? {
             Some(fault) => Err(Error::unavailable(format!("the server stays; on {node} too, {fault}"))),
@@ -111,7 +111,7 @@ async fn list_better_hosts(controller: &Controller, current: &ComputeRecord, fau
         results.into_iter().filter(|result| result.is_ok() == has_healthy_host).collect::<Result<Vec<_>>>()
     };
     // Most comparisons move nothing, so they reserve no capacity.
-    let demand = CacheDemand::from_branch(controller, current.branch, current.primary.is_test_branch);
+    let demand = CacheDemand::from_branch(controller, current.branch, current.get_primary().is_test_branch);
     let mut hosts = placement::rank_agents(controller, Priority::Production, demand, Some(old_node), &[])?;
     if hosts.len() > 1 {
         hosts.retain(|node| node != old_node);
@@ -119,7 +119,7 @@ async fn list_better_hosts(controller: &Controller, current: &ComputeRecord, fau
     if fault == Fault::FaultyHost {
         hosts.retain(|node| !placement::has_host_fault(controller, node));
     }
-    hosts.sort_by_key(|node| current.standby.as_ref().is_none_or(|standby| standby.node != *node));
+    hosts.sort_by_key(|node| current.get_standby().is_none_or(|standby| standby.node != *node));
     hosts.truncate(MAX_COMPARED_HOSTS);
     let hosts = select_healthy_hosts(hosts).await?;
     if fault != Fault::UnreachableStorage {
@@ -134,8 +134,9 @@ async fn list_better_hosts(controller: &Controller, current: &ComputeRecord, fau
 /// A host that misses probes while its writer renews its lease is busy, or cut off from the controllers. Returns false
 /// if it answers again within the grace period. A successor must wait for the lease anyway, so a dead host loses no time.
 pub async fn confirm_lost_host(controller: &Controller, current: &ComputeRecord) -> bool {
-    let grace_period = if current.primary.is_test_branch { TEST_BRANCH_GRACE_PERIOD } else { PRODUCTION_GRACE_PERIOD };
-    let is_lost = || !controller.is_reachable(&current.primary.node);
+    let grace_period =
+        if current.get_primary().is_test_branch { TEST_BRANCH_GRACE_PERIOD } else { PRODUCTION_GRACE_PERIOD };
+    let is_lost = || !controller.is_reachable(&current.get_primary().node);
     let wait_for_last_renewal = async {
         let log = controller.metadata.get_required::<LogRecord>(&current.branch).await?;
         while is_lost() && controller.log.get_remaining_lease(&log).await? > MIN_RENEWED_LEASE {
@@ -161,7 +162,7 @@ pub async fn abandon_lost_successor(controller: &Controller, current: &Versioned
 /// The new server fences the old one when it starts.
 pub async fn replace_compute(controller: &Controller, current: &Versioned<ComputeRecord>, fault: Fault) -> Result<()> {
     let branch = current.branch;
-    let old_node = &current.primary.node;
+    let old_node = &current.get_primary().node;
     let hosts = match fault {
         Fault::LostHost if !confirm_lost_host(controller, current).await => return Ok(()),
         Fault::LostHost | Fault::StoppingAgent => None,
@@ -176,12 +177,11 @@ pub async fn replace_compute(controller: &Controller, current: &Versioned<Comput
         _ => {
             let node =
                 placement::reserve_compute_agent(controller, branch, Priority::Production, Some(old_node), hosts)?;
-            ComputeSpec { id: ComputeId(rand::random()), node, ..current.primary.clone() }
+            ComputeSpec { id: ComputeId(rand::random()), node, ..current.get_primary().clone() }
         }
     };
     tracing::warn!(%branch, %old_node, node = %primary.node, ?fault, "replacing a server");
-    let standby = current.standby.clone().filter(|standby| standby.node != primary.node);
-    let record = ComputeRecord { branch, primary, replacement: None, standby };
+    let record = current.with_primary(primary);
     controller.metadata.commit_transaction(Transaction::new().require_unchanged(current).put_record(&record)).await?;
     Ok(())
 }

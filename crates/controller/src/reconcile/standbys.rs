@@ -42,7 +42,7 @@ impl StandbyReconciler {
     pub fn start_steps(&mut self) {
         let earlier_faults = std::mem::take(&mut self.fault_start_times);
         for compute in self.controller.computes.list_records(&()) {
-            if let Some(standby) = &compute.standby
+            if let Some(standby) = compute.get_standby()
                 && find_usable_standby(&self.controller, &compute).is_none()
             {
                 let start_time = earlier_faults.get(&standby.id).copied().unwrap_or_else(Instant::now);
@@ -65,7 +65,7 @@ impl StandbyReconciler {
 
     fn choose_change(&self, compute: &ComputeRecord) -> Option<StandbyChange> {
         let is_needed = self.needs_standby(compute.branch);
-        let Some(standby) = &compute.standby else { return is_needed.then_some(StandbyChange::Move) };
+        let Some(standby) = compute.get_standby() else { return is_needed.then_some(StandbyChange::Move) };
         if !is_needed || self.controller.nodes.get_record(&standby.node).is_none_or(|node| node.is_draining) {
             return Some(StandbyChange::Remove);
         }
@@ -100,8 +100,8 @@ async fn apply_change(
     };
     tracing::info!(branch = %current.branch, ?node, "changing a standby");
     let id = ComputeId(rand::random());
-    let standby = node.map(|node| ComputeSpec { id, node, is_test_branch: false, ..current.primary.clone() });
-    let record = ComputeRecord { standby, ..current.value.clone() };
+    let standby = node.map(|node| ComputeSpec { id, node, is_test_branch: false, ..current.get_primary().clone() });
+    let record = current.with_standby(standby);
     controller.metadata.commit_transaction(Transaction::new().require_unchanged(current).put_record(&record)).await?;
     Ok(())
 }

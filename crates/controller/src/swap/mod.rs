@@ -90,7 +90,7 @@ async fn build_assignment(
     let (current, is_serving) = wait_for_swappable_server(controller, branch, options.force, deadline).await?;
     let branch_record = names::get_live_branch(controller, branch).await?;
     let standby = current.as_ref().and_then(|current| find_usable_standby(controller, current));
-    let old = current.as_ref().map(|current| &current.primary);
+    let old = current.as_ref().map(|current| current.get_primary());
     let spec = choose_spec(controller, &branch_record, old, standby, options).await?;
     let mut id = spec.id;
     let node = spec.node.clone();
@@ -123,13 +123,13 @@ async fn wait_for_swappable_server(
         let Some(current) = controller.metadata.get_record::<ComputeRecord>(&branch).await? else {
             return Ok((None, false));
         };
-        if let Some(other) = &current.replacement
+        if let Some(other) = current.get_replacement()
             && (other.expires_at > controller.clock.get_time() || holds_handover(controller, &other.spec).await?)
         {
             return Err(Error::refused("another swap of this branch is in progress"));
         }
         let state = confirm_primary_state(controller, &current).await?;
-        let status = controller.compute_statuses.get_record(&(branch, current.primary.id));
+        let status = controller.compute_statuses.get_record(&(branch, current.get_primary().id));
         let has_failed = status.is_some_and(|status| status.is_faulty());
         let is_overdue = Instant::now() >= start_deadline;
         match state {
@@ -153,7 +153,7 @@ fn set_replacement(
     progress: &str,
 ) -> ComputeRecord {
     let expires_at = controller.clock.get_time() + REPLACEMENT_LIFETIME;
-    ComputeRecord { replacement: Some(Replacement { spec, expires_at, progress: progress.into() }), ..current.clone() }
+    current.with_replacement(Some(Replacement { spec, expires_at, progress: progress.into() }))
 }
 
 async fn choose_spec(
@@ -216,8 +216,8 @@ async fn probe_primary(controller: &Controller, primary: &ComputeSpec) -> Result
 /// Gives a host that misses probes the same grace period as healing does.
 async fn confirm_primary_state(controller: &Controller, current: &ComputeRecord) -> Result<PrimaryState> {
     loop {
-        let state = probe_primary(controller, &current.primary).await?;
-        if controller.is_reachable(&current.primary.node)
+        let state = probe_primary(controller, current.get_primary()).await?;
+        if controller.is_reachable(&current.get_primary().node)
             || crate::reconcile::confirm_lost_host(controller, current).await
         {
             return Ok(state);
@@ -231,8 +231,8 @@ async fn holds_handover(controller: &Controller, replacement: &ComputeSpec) -> R
 }
 
 async fn prepare_primary(controller: &Controller, current: &ComputeRecord) {
-    let node = &current.primary.node;
-    let compute = current.primary.id;
+    let node = &current.get_primary().node;
+    let compute = current.get_primary().id;
     // This state only affects speed, and a server that cannot publish it is a reason to swap.
     if let Err(error) = controller.call_node(node, &PublishServerState { compute }, PROBE_TIMEOUT * 2).await {
         tracing::warn!(branch = %current.branch, %error, "the replacement starts from older statistics");
@@ -241,7 +241,7 @@ async fn prepare_primary(controller: &Controller, current: &ComputeRecord) {
 
 /// Returns the transaction that abandons the swap in `current`. It conflicts with the replacement's promotion.
 pub fn build_abandonment(current: &Versioned<ComputeRecord>) -> Transaction {
-    let record = ComputeRecord { replacement: None, ..current.value.clone() };
+    let record = current.with_replacement(None);
     Transaction::new().require_unchanged(current).put_record(&record)
 }
 
@@ -250,7 +250,7 @@ pub async fn clean_up_swaps(controller: &Controller) -> Result<()> {
     let metadata = &controller.metadata;
     let now = controller.clock.get_time();
     for compute in controller.computes.list_records(&()) {
-        if let Some(replacement) = compute.replacement.as_ref().filter(|replacement| replacement.expires_at < now)
+        if let Some(replacement) = compute.get_replacement().filter(|replacement| replacement.expires_at < now)
             && holds_handover(controller, &replacement.spec).await == Ok(false)
         {
             metadata.commit_transaction(build_abandonment(&compute)).await?;
@@ -263,7 +263,7 @@ pub async fn clean_up_swaps(controller: &Controller) -> Result<()> {
         let node = status.and_then(|status| controller.nodes.get_record(&status.node));
         let is_reading = |compute: &ComputeRecord| {
             let is_assigned = compute.iterate_specs().any(|spec| spec.id == pin.holder);
-            compute.primary.id != pin.holder
+            compute.get_primary().id != pin.holder
                 && (is_assigned || node.is_some_and(|node| controller.may_be_running(&node)))
         };
         if !compute.as_deref().is_some_and(is_reading) {

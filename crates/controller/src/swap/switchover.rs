@@ -82,7 +82,7 @@ impl Switchover<'_> {
             let remaining_time = self.deadline.saturating_duration_since(Instant::now());
             let record =
                 retry_until_timeout(remaining_time, || metadata.get_record::<ComputeRecord>(&self.branch)).await?;
-            if record.as_ref().is_some_and(|record| record.primary.id == self.id) {
+            if record.as_ref().is_some_and(|record| record.get_primary().id == self.id) {
                 return Ok(());
             }
             let replacement = record.as_ref().and_then(|record| self.get_replacement(record));
@@ -115,7 +115,7 @@ impl Switchover<'_> {
             let is_repeated_force = self.is_forced && summary.abandoned_pause_count > 0;
             let drain_time =
                 if is_repeated_force { self.drain_timeout } else { remaining_time.min(self.drain_timeout) };
-            let outcome = self.attempt_switch(&record.primary, spec, drain_time, unreported_writer_timeout).await;
+            let outcome = self.attempt_switch(record.get_primary(), spec, drain_time, unreported_writer_timeout).await;
             // A failed replacement has no faulty status, and the next swap would choose its host again.
             let outcome = outcome.inspect_err(|_| self.controller.recent_faults.record_failure(&spec.node))?;
             // Only an attempt that reaches `drain_deadline` ends the transactions of unreachable gateways.
@@ -127,7 +127,7 @@ impl Switchover<'_> {
                     has_switched = true;
                     summary.pause_micros = pause.as_micros() as u64;
                     let recording = self.controller.computes.wait_until(|computes| {
-                        computes.get_record(&self.branch).filter(|record| record.primary.id == self.id)
+                        computes.get_record(&self.branch).filter(|record| record.get_primary().id == self.id)
                     });
                     timeout(CALL_TIMEOUT, recording).await.ok();
                     continue;
@@ -153,7 +153,7 @@ impl Switchover<'_> {
             let record = self.controller.metadata.get_record::<ComputeRecord>(&self.branch).await?;
             match record.as_deref().and_then(|record| self.get_replacement(record)) {
                 Some(_) => Err(Error::unavailable("the new server is serving, but has not yet recorded that in etcd")),
-                None => Ok(record.is_some_and(|record| record.primary.id == self.id)),
+                None => Ok(record.is_some_and(|record| record.get_primary().id == self.id)),
             }
         };
         retry_until_timeout(PROMOTION_CALL_TIMEOUT, check_record).await
@@ -182,7 +182,7 @@ impl Switchover<'_> {
     }
 
     fn get_replacement<'r>(&self, record: &'r ComputeRecord) -> Option<&'r Replacement> {
-        record.replacement.as_ref().filter(|replacement| replacement.spec.id == self.id)
+        record.get_replacement().filter(|replacement| replacement.spec.id == self.id)
     }
 
     /// Returns false if it is too late, because the new server has the handover.
@@ -191,7 +191,9 @@ impl Switchover<'_> {
             let Some(record) = self.controller.metadata.get_record::<ComputeRecord>(&self.branch).await? else {
                 return Ok(true);
             };
-            let Some(replacement) = self.get_replacement(&record) else { return Ok(record.primary.id != self.id) };
+            let Some(replacement) = self.get_replacement(&record) else {
+                return Ok(record.get_primary().id != self.id);
+            };
             if holds_handover(self.controller, &replacement.spec).await? {
                 return Ok(false);
             }

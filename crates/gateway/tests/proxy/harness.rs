@@ -113,8 +113,7 @@ pub async fn assign_server(metadata: &Metadata, branch: BranchId, server: Server
         storage_fault: None,
         cache: Default::default(),
     };
-    let transaction =
-        Transaction::new().put_record(&ComputeRecord { branch, primary, replacement: None, standby: None });
+    let transaction = Transaction::new().put_record(&ComputeRecord::new(branch, primary));
     metadata.commit_transaction(transaction.put_record(&status)).await.unwrap();
 }
 

@@ -299,11 +299,7 @@ impl Cluster {
         let id = ComputeId(rand::random());
         let primary =
             ComputeSpec { id, node: self.context.name.clone(), postgres_directory: None, is_test_branch: false };
-        self.context
-            .metadata
-            .put_record(&ComputeRecord { branch, primary, replacement: None, standby: None })
-            .await
-            .unwrap();
+        self.context.metadata.put_record(&ComputeRecord::new(branch, primary)).await.unwrap();
         id
     }
 

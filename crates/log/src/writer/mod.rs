@@ -199,7 +199,7 @@ impl LogWriter {
     ) -> Result<Self> {
         let load_authority = || async {
             match client.get_metadata().get_record::<ComputeRecord>(&branch).await? {
-                Some(record) if record.primary.id == compute => Ok(Transaction::new().require_unchanged(&record)),
+                Some(record) if record.get_primary().id == compute => Ok(Transaction::new().require_unchanged(&record)),
                 _ => Err(Error::fenced(format!("compute {compute} is not the primary of branch {branch}"))),
             }
         };

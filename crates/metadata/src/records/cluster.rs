@@ -22,10 +22,22 @@ pub struct ClusterRecord {
     #[serde(default)]
     pub restore_nonce: u64,
     /// A node knew a later state of etcd. Nodes that do not must refuse this one too, also once its revision has grown.
-    #[serde(default)]
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_rolled_back: bool,
 }
 define_record!(ClusterRecord, "cluster", (), |_cluster| ());
+
+/// The format of all other records. Only [`crate::migrations`] writes it. Its absence means format 0.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FormatRecord {
+    /// The count of migrations that have begun.
+    pub number: usize,
+    /// The first release that knows format `number`.
+    pub minimum_release: String,
+    /// While the last of those migrations is incomplete, the last key that it has converted.
+    pub last_converted_key: Option<String>,
+}
+define_record!(FormatRecord, "format", (), |_format| ());
 
 /// Exists from the assignment of the cluster's ID until the bucket has that ID.
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use branchline_types::{BranchId, ComputeId, NodeName, Timestamp};
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
 
 use crate::define_record;
 
@@ -27,32 +27,123 @@ pub struct Replacement {
     pub progress: String,
 }
 
-/// The server that a branch should have. Controllers write it; it is absent for a stopped branch.
+/// A server of a branch, by its role.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(tag = "role", rename_all = "snake_case")]
+pub enum AssignedServer {
+    /// Only this server may open an epoch.
+    Primary {
+        spec: ComputeSpec,
+    },
+    Replacement(Replacement),
+    /// A standing standby, on another node than the primary. A failover makes it the primary.
+    Standby {
+        spec: ComputeSpec,
+    },
+}
+
+impl AssignedServer {
+    pub fn get_spec(&self) -> &ComputeSpec {
+        let (Self::Primary { spec } | Self::Replacement(Replacement { spec, .. }) | Self::Standby { spec }) = self;
+        spec
+    }
+
+    fn is_primary(&self) -> bool {
+        matches!(self, Self::Primary { .. })
+    }
+}
+
+/// The servers that a branch should have. Controllers write it; it is absent for a stopped branch.
 ///
-/// The named agent runs the server and restarts it after a crash. Only that compute may open an epoch.
+/// Each named agent runs its server, and restarts it after a crash.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ComputeRecord {
     pub branch: BranchId,
-    pub primary: ComputeSpec,
-    pub replacement: Option<Replacement>,
-    /// A standing standby, on another node than `primary`. A failover makes it the primary.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub standby: Option<ComputeSpec>,
+    /// The first server is the only primary.
+    #[serde(deserialize_with = "deserialize_servers")]
+    servers: Vec<AssignedServer>,
 }
 define_record!(ComputeRecord, "computes", BranchId, |compute| compute.branch);
 
+fn deserialize_servers<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Vec<AssignedServer>, D::Error> {
+    let servers = Vec::deserialize(deserializer)?;
+    match servers.iter().rposition(AssignedServer::is_primary) {
+        Some(0) => Ok(servers),
+        _ => Err(serde::de::Error::custom("`servers` must begin with its only primary")),
+    }
+}
+
 impl ComputeRecord {
+    pub fn new(branch: BranchId, primary: ComputeSpec) -> Self {
+        Self { branch, servers: vec![AssignedServer::Primary { spec: primary }] }
+    }
+
+    pub fn get_servers(&self) -> &[AssignedServer] {
+        &self.servers
+    }
+
     pub fn iterate_specs(&self) -> impl Iterator<Item = &ComputeSpec> {
-        let replacement = self.replacement.as_ref().map(|replacement| &replacement.spec);
-        std::iter::once(&self.primary).chain(replacement).chain(&self.standby)
+        self.servers.iter().map(AssignedServer::get_spec)
+    }
+
+    pub fn get_primary(&self) -> &ComputeSpec {
+        self.servers[0].get_spec()
+    }
+
+    pub fn get_replacement(&self) -> Option<&Replacement> {
+        self.servers.iter().find_map(|server| match server {
+            AssignedServer::Replacement(replacement) => Some(replacement),
+            _ => None,
+        })
+    }
+
+    pub fn get_standby(&self) -> Option<&ComputeSpec> {
+        self.servers.iter().find_map(|server| match server {
+            AssignedServer::Standby { spec } => Some(spec),
+            _ => None,
+        })
+    }
+
+    /// Returns a copy with another primary. It lacks the replacement, and any standby on the node of `primary`.
+    #[must_use]
+    pub fn with_primary(&self, primary: ComputeSpec) -> Self {
+        let mut record = self.clone();
+        record.servers.retain(|server| match server {
+            AssignedServer::Primary { .. } | AssignedServer::Replacement(_) => false,
+            AssignedServer::Standby { spec } => spec.node != primary.node,
+        });
+        record.servers.insert(0, AssignedServer::Primary { spec: primary });
+        record
+    }
+
+    #[must_use]
+    pub fn with_replacement(&self, replacement: Option<Replacement>) -> Self {
+        let mut record = self.clone();
+        record.servers.retain(|server| !matches!(server, AssignedServer::Replacement(_)));
+        record.servers.extend(replacement.map(AssignedServer::Replacement));
+        record
+    }
+
+    #[must_use]
+    pub fn with_standby(&self, standby: Option<ComputeSpec>) -> Self {
+        let mut record = self.clone();
+        record.servers.retain(|server| !matches!(server, AssignedServer::Standby { .. }));
+        record.servers.extend(standby.map(|spec| AssignedServer::Standby { spec }));
+        record
     }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum ComputeState {
-    /// The server is starting, restarting or stopping, or is still a standby.
+    /// The server is starting, restarting or stopping.
     Starting,
+    /// The postmaster with process ID `pid` replays the log, and accepts no client.
+    Standby {
+        pid: u32,
+        /// A standing standby is warm and current, so that a failover to it is faster than a restart.
+        is_ready: bool,
+    },
     /// The postmaster with process ID `pid` accepts connections at `address` (`HOST:PORT`).
     Running {
         address: String,
@@ -74,11 +165,15 @@ pub enum ComputeState {
 }
 
 impl ComputeState {
+    pub fn get_ready_standby_pid(&self) -> Option<u32> {
+        if let Self::Standby { pid, is_ready: true } = *self { Some(pid) } else { None }
+    }
+
     pub fn get_failure(&self) -> Option<&str> {
         match self {
             Self::WithoutLease => Some("the server cannot reach a quorum of log servers"),
             Self::Failed { message } => Some(message),
-            Self::Starting | Self::Running { .. } => None,
+            Self::Starting | Self::Standby { .. } | Self::Running { .. } => None,
         }
     }
 }
@@ -87,8 +182,6 @@ impl ComputeState {
 pub struct CacheStatus {
     /// The size of a primary's latest hot set, or of the latest one that a standing standby's host holds.
     pub hot_page_count: u64,
-    /// The postmaster of a standing standby, while it is warm and current.
-    pub standby_pid: Option<u32>,
 }
 
 /// Written by the compute's agent, which deletes it once the server has stopped.

@@ -23,11 +23,10 @@ impl ComputeSpec {
             metadata.get_record::<ComputeRecord>(&branch),
             metadata.get_required::<BranchRecord>(&branch)
         )?;
-        let is_kept =
-            |standby: &Self| standby.node != self.node && standby.postgres_directory == self.postgres_directory;
-        let standby = current.and_then(|current| current.value.standby).filter(is_kept);
-        let transaction =
-            Transaction::new().put_record(&ComputeRecord { branch, primary: self.clone(), replacement: None, standby });
+        let servers = current
+            .map_or_else(|| ComputeRecord::new(branch, self.clone()), |current| current.with_primary(self.clone()));
+        let standby = servers.get_standby().filter(|standby| standby.postgres_directory == self.postgres_directory);
+        let transaction = Transaction::new().put_record(&servers.with_standby(standby.cloned()));
         if record.postgres_directory == self.postgres_directory {
             return Ok(transaction);
         }

@@ -19,6 +19,13 @@ pub struct Entry {
     pub revision: Revision,
 }
 
+impl Entry {
+    /// A record's key ends with a slash. Tables skip other keys.
+    pub(crate) fn is_record(&self) -> bool {
+        self.key.ends_with('/')
+    }
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Condition {
     /// An absent key has revision 0.

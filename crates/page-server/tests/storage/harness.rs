@@ -273,7 +273,7 @@ impl Storage {
             postgres_directory: None,
             is_test_branch: false,
         };
-        self.put_record(&ComputeRecord { branch, primary: primary.clone(), replacement: None, standby: None });
+        self.put_record(&ComputeRecord::new(branch, primary.clone()));
         let observer = Arc::new(CommitObserver::default());
         let writer = self.runtime.block_on(LogWriter::open(&self.log, branch, primary.id, observer.clone())).unwrap();
         Writer { position: writer.get_start(), writer, observer, runtime: self.runtime.handle().clone() }

@@ -128,9 +128,9 @@ impl Clients {
         let metadata = &self.cluster.metadata;
         let holder = ComputeId(rand::random());
         let add_replacement = |compute: &mut ComputeRecord| {
-            let spec = ComputeSpec { id: holder, ..compute.primary.clone() };
+            let spec = ComputeSpec { id: holder, ..compute.get_primary().clone() };
             let expires_at = Timestamp::now() + PIN_DURATION;
-            compute.replacement = Some(Replacement { spec, expires_at, progress: String::new() });
+            *compute = compute.with_replacement(Some(Replacement { spec, expires_at, progress: String::new() }));
             Ok(())
         };
         metadata.update_record(&branch, add_replacement).await?;

@@ -17,6 +17,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use branchline_log::has_foreign_journal;
+use branchline_metadata::migrations::{check_format, run_required_migrations};
 use branchline_metadata::records::{BucketLocationRecord, ClusterRecord, HistoryPosition, NodeRecord};
 use branchline_metadata::store::etcd_guard::{EtcdGuard, LAST_CHANGE_KEY, ROLLBACK_MESSAGE};
 use branchline_metadata::{Metadata, Revision, Transaction};
@@ -156,6 +157,7 @@ impl NodeStorage<'_> {
 
     /// Returns the cluster, and the position of this start in etcd's history.
     async fn check_storage(&self) -> Result<(Membership, HistoryPosition)> {
+        check_format(self.metadata).await?;
         let (cluster, cluster_id) = assignment::ensure_cluster_id(self).await?;
         self.check_earlier_journal().await?;
         self.directory.check_restored_cluster(&cluster)?;
@@ -209,7 +211,9 @@ impl NodeStorage<'_> {
         }
         let known_position = position
             .and_then(|position| Some(HistoryPosition { period: position.period?, revision: position.revision }));
-        Ok((membership, period::begin_period(self.metadata, &cluster, known_position).await?))
+        let position = period::begin_period(self.metadata, &cluster, known_position).await?;
+        run_required_migrations(self.metadata).await?;
+        Ok((membership, position))
     }
 
     /// Waits until the checks pass or fail. Afterwards `guard` admits only this cluster's etcd.

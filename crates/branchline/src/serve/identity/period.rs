@@ -33,8 +33,11 @@ pub async fn begin_period(
         if let Some(position) = commit_next_period(metadata, transaction, current.as_ref(), attempt_index == 0).await? {
             return Ok(position);
         }
+        if metadata.get_record::<ClusterRecord>(&()).await?.is_none_or(|latest| latest.revision != cluster.revision) {
+            break;
+        }
     }
-    Err(Error::unavailable(format!("etcd has changed during {MAX_ATTEMPT_COUNT} checks of its history")))
+    Err(Error::unavailable("etcd has changed during the check of its history"))
 }
 
 /// Returns once the period that is current at the call has ended. `metadata` must have an active `EtcdGuard`.

@@ -1,0 +1,52 @@
+//! The migrations. Format N is the result of the first N, so a released entry never moves or changes.
+//!
+//! A migration works on JSON, because the record types describe only the latest format.
+
+use branchline_types::{Error, Result};
+use semver::Version;
+use serde::Deserialize;
+use serde_json::{Value, json};
+
+use super::{Conversion, Migration};
+use crate::KEY_ROOT;
+use crate::records::ClusterRecord;
+
+const RELEASE_0_2: Version = Version::new(0, 2, 0);
+
+pub(super) static MIGRATIONS: &[Migration] = &[
+    Migration { release: RELEASE_0_2, table: "cluster", convert_record: exclude_unnumbered_releases },
+    Migration { release: RELEASE_0_2, table: "computes", convert_record: build_server_list },
+    Migration { release: RELEASE_0_2, table: "compute-statuses", convert_record: remove_standby_pid },
+];
+
+/// Returns `None` for an absent or null field.
+fn remove_field(object: &mut Value, name: &str) -> Option<Value> {
+    object.as_object_mut()?.remove(name).filter(|value| !value.is_null())
+}
+
+/// Releases before 0.2.0 read no `FormatRecord`. At their start they decode every key of the table of nodes, and print
+/// the value that fails. A running one requires its own encoding of the cluster's record in each request.
+fn exclude_unnumbered_releases(cluster: &mut Value, conversion: &mut Conversion) -> Result<()> {
+    conversion.put_entry(format!("{KEY_ROOT}nodes/minimum-release"), &"this cluster needs Branchline 0.2.0 or later");
+    conversion.put_value("cluster", &(), &ClusterRecord::deserialize(&*cluster).map_err(Error::corruption)?);
+    Ok(())
+}
+
+fn build_server_list(compute: &mut Value, _: &mut Conversion) -> Result<()> {
+    let primary = remove_field(compute, "primary").ok_or_else(|| Error::corruption("`primary` is absent"))?;
+    let mut servers = vec![json!({"role": "primary", "spec": primary})];
+    if let Some(Value::Object(mut replacement)) = remove_field(compute, "replacement") {
+        replacement.insert("role".into(), "replacement".into());
+        servers.push(replacement.into());
+    }
+    servers.extend(remove_field(compute, "standby").map(|standby| json!({"role": "standby", "spec": standby})));
+    compute["servers"] = servers.into();
+    Ok(())
+}
+
+fn remove_standby_pid(status: &mut Value, _: &mut Conversion) -> Result<()> {
+    if let Some(cache) = status.get_mut("cache") {
+        remove_field(cache, "standby_pid");
+    }
+    Ok(())
+}
