@@ -35,3 +35,15 @@ entry for it. With virtual-hosted addressing the endpoint includes the bucket, a
 
 The partitioned store collected each member's whole listing before returning the first object, so it now merges lazily.
 The test uses 2,001 objects; 4 million were not run.
+
+## Limits of real services
+
+A review compared the client with the services' documentation, and imitated two limits with a proxy.
+
+|Assumption|Observation on 204a753|Change|
+|---|---|---|
+|All nodes can rewrite one probe object|With one write per second and key, as on Cloudflare R2, 9 of 10 nodes reported the store as unreachable|Each node has its own object. A removed node's empty object stays, which is simpler than deleting it|
+|A deletion times out like an upload|The library sends it as a POST, which had only the limit of 120 s. One lost reply stopped a controller's backups for that long|A timeout that grows with the number of objects. One of 10 s would also end a batch of 1,000 on a slow server. Backups are deleted beside the uploads, not between them|
+|Throttling looks like a timeout|A prompt 503 enlarged the upload window (from reading)|429 and 503 shrink it, as a timeout does|
+
+The cases are in `reproductions/storage/object_store.py`.

@@ -5,11 +5,11 @@ use std::ops::Range;
 use std::time::Duration;
 
 use branchline_metadata::{Metadata, Revision};
-use branchline_types::{ClusterId, Error, Result};
+use branchline_types::{ClusterId, Result};
 use object_store::path::Path;
 use object_store::{ObjectStore, ObjectStoreExt};
 use parking_lot::Mutex;
-use tokio::sync::Notify;
+use tokio::sync::{Notify, mpsc};
 use tokio::time::{Instant, sleep};
 
 use crate::format::{list_backups, parse_cluster_id};
@@ -22,6 +22,8 @@ const MAX_CHANGED_KEYS: usize = 1000;
 const MAX_BASE_AGE: Duration = Duration::from_secs(600);
 /// The objects of other processes are deleted once they are this much older than a full backup.
 const FOREIGN_BACKUP_RETENTION: Duration = Duration::from_secs(3600);
+/// A backup that is not queued, or whose deletion fails, expires after `FOREIGN_BACKUP_RETENTION`.
+const MAX_QUEUED_DELETIONS: usize = 10_000;
 /// A fallback uploader leaves a request to the controllers for a random time in this range, so that few upload at once.
 const FALLBACK_DELAY: Range<Duration> = Duration::from_secs(2)..Duration::from_secs(6);
 
@@ -64,12 +66,12 @@ impl Uploader {
     }
 
     /// `path` is the last upload.
-    async fn delete_replaced_backups(
+    async fn take_replaced_backups(
         &mut self,
         objects: &dyn ObjectStore,
         path: Path,
         cluster_id: Option<ClusterId>,
-    ) -> Result<()> {
+    ) -> Result<Vec<Path>> {
         let (base, _) = self.base.as_ref().expect("an upload sets the base");
         let mut obsolete: Vec<_> = self.uploaded.extract_if(.., |old| old != base && *old != path).collect();
         if *base == path {
@@ -85,10 +87,7 @@ impl Uploader {
                 expired.map(|backup| backup.location).filter(|old| !obsolete.contains(old)).collect::<Vec<_>>(),
             );
         }
-        for path in obsolete {
-            objects.delete(&path).await.map_err(Error::unavailable)?;
-        }
-        Ok(())
+        Ok(obsolete)
     }
 }
 
@@ -123,6 +122,16 @@ pub async fn back_up_metadata(metadata: &Metadata, objects: &dyn ObjectStore, tr
             }
         }
     };
+    let (deletion_sender, mut deletion_receiver) = mpsc::channel::<Path>(MAX_QUEUED_DELETIONS);
+    // Commands wait for uploads, so a slow deletion must not delay the next one.
+    let delete_backups = async {
+        loop {
+            let path = deletion_receiver.recv().await.expect("this function owns the sender");
+            if let Err(error) = objects.delete(&path).await {
+                tracing::warn!(%error, %path, "cannot delete a replaced metadata backup");
+            }
+        }
+    };
     let upload_changes = async {
         let mut uploader = Uploader::default();
         loop {
@@ -144,9 +153,10 @@ pub async fn back_up_metadata(metadata: &Metadata, objects: &dyn ObjectStore, tr
             }
             if let Some(path) = uploaded_path {
                 let cluster_id = mirror.lock().get_cluster_id();
-                let deletion = uploader.delete_replaced_backups(objects, path, cluster_id);
-                if let (Err(error), ()) = tokio::join!(deletion, sleep(MIN_UPLOAD_INTERVAL)) {
-                    tracing::warn!(%error, "cannot delete replaced metadata backups");
+                let listing = uploader.take_replaced_backups(objects, path, cluster_id);
+                match tokio::join!(listing, sleep(MIN_UPLOAD_INTERVAL)).0 {
+                    Ok(paths) => paths.into_iter().for_each(|path| _ = deletion_sender.try_send(path)),
+                    Err(error) => tracing::warn!(%error, "cannot list replaced metadata backups"),
                 }
             }
         }
@@ -155,5 +165,6 @@ pub async fn back_up_metadata(metadata: &Metadata, objects: &dyn ObjectStore, tr
         never = follow_changes => never,
         never = answer_overdue_requests => never,
         never = upload_changes => never,
+        never = delete_backups => never,
     }
 }

@@ -6,10 +6,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use branchline_metadata::records::HostResources;
-use branchline_objects::PROBE_OBJECT_NAME;
+use branchline_objects::build_probe_path;
 use branchline_rpc::calls::LinkStatus;
 use branchline_rpc::define_call;
-use branchline_types::{Error, Result};
+use branchline_types::{Error, NodeName, Result};
 use futures::future::select_ok;
 use object_store::{ObjectStore, ObjectStoreExt, PutPayload};
 use parking_lot::Mutex;
@@ -49,12 +49,12 @@ impl NodeHealth {
     }
 
     /// It never returns.
-    pub async fn monitor_object_store(self, objects: Arc<dyn ObjectStore>) {
+    pub async fn monitor_object_store(self, objects: Arc<dyn ObjectStore>, node: NodeName) {
         let mut next_write_time = Instant::now();
         loop {
             sleep(PROBE_INTERVAL).await;
             let should_write = Instant::now() >= next_write_time;
-            let is_reachable = probe_object_store(&*objects, should_write, LINK_TIMEOUT).await.is_ok();
+            let is_reachable = probe_object_store(&*objects, &node, should_write, LINK_TIMEOUT).await.is_ok();
             if should_write && is_reachable {
                 next_write_time = Instant::now() + WRITE_PROBE_INTERVAL;
             }
@@ -83,8 +83,13 @@ pub fn get_memory_bytes() -> u64 {
 }
 
 /// A second request follows after a third of `probe_timeout`, so that one slow request is not a fault.
-pub async fn probe_object_store(objects: &dyn ObjectStore, should_write: bool, probe_timeout: Duration) -> Result<()> {
-    let path = &PROBE_OBJECT_NAME.into();
+pub async fn probe_object_store(
+    objects: &dyn ObjectStore,
+    node: &NodeName,
+    should_write: bool,
+    probe_timeout: Duration,
+) -> Result<()> {
+    let path = &build_probe_path(node);
     let send_request = |delay| {
         Box::pin(async move {
             sleep(delay).await;

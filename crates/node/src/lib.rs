@@ -99,7 +99,7 @@ impl NodeContext {
                 })
             })
             .add_handler(|node, ProbeObjectStore { timeout }| async move {
-                Ok(health::probe_object_store(&*node.objects, true, timeout).await.is_ok())
+                Ok(health::probe_object_store(&*node.objects, &node.name, true, timeout).await.is_ok())
             });
         let routes = match self.role {
             NodeRole::Controller => {

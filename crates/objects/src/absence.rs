@@ -5,8 +5,7 @@ use futures::{TryStreamExt, future};
 use object_store::path::Path;
 use object_store::{ObjectStore, ObjectStoreExt, Result};
 
-/// An empty object, which nodes rewrite to probe the store.
-pub const PROBE_OBJECT_NAME: &str = "health-probe";
+use crate::probe::is_probe_path;
 
 /// Returns the error for a read of `path` that was answered with "not found", although a record names the object.
 ///
@@ -36,8 +35,8 @@ async fn is_absence_confirmed(objects: &dyn ObjectStore, path: &Path) -> Result<
     while other_path.is_none() && prefix.is_some() {
         prefix = prefix.and_then(|prefix| prefix.parent());
         let paths = objects.list(prefix.as_ref()).map_ok(|object| object.location);
-        // Nodes write that object also to a store that has lost its volume.
-        other_path = paths.try_filter(|path| future::ready(path.as_ref() != PROBE_OBJECT_NAME)).try_next().await?;
+        // Nodes write their probes also to a store that has lost its volume.
+        other_path = paths.try_filter(|path| future::ready(!is_probe_path(path))).try_next().await?;
     }
     let Some(other_path) = other_path else { return Ok(false) };
     objects.head(&other_path).await?;
@@ -58,7 +57,7 @@ mod tests {
     async fn only_a_store_that_serves_other_objects_proves_a_loss() {
         let objects = InMemory::new();
         let path = Path::from("branch/layers/1");
-        objects.put(&PROBE_OBJECT_NAME.into(), "".into()).await.unwrap();
+        objects.put(&crate::build_probe_path(&"node-1".into()), "".into()).await.unwrap();
         assert_eq!(classify_not_found(&objects, &path).await.kind, ErrorKind::Unavailable);
         objects.put(&"metadata/1".into(), "backup".into()).await.unwrap();
         assert_eq!(classify_not_found(&objects, &path).await.kind, ErrorKind::Corruption);

@@ -29,6 +29,8 @@ const MAX_CONCURRENT_HEDGES: usize = 64;
 const BASE_TIMEOUT: Duration = Duration::from_secs(10);
 /// Concurrent uploads share the link.
 const MIN_UPLOAD_BYTES_PER_SECOND: f64 = 250e3;
+/// A deletion's body names its objects, so this allows about 50 ms for each.
+const MIN_DELETION_BYTES_PER_SECOND: f64 = 2e3;
 /// The body of a larger object is streamed to the caller, under the client's timeout for the whole request.
 const MAX_BUFFERED_BYTES: u64 = 64 << 20;
 
@@ -47,6 +49,14 @@ fn get_range_length(request: &HttpRequest) -> Option<u64> {
     let range = request.headers().get(http::header::RANGE)?.to_str().ok()?;
     let (first, last) = range.strip_prefix("bytes=")?.split_once('-')?;
     Some(last.parse::<u64>().ok()?.checked_sub(first.parse().ok()?)?.saturating_add(1))
+}
+
+/// A service that throttles answers promptly, so its status must count like a timeout.
+fn indicates_congestion(result: &Result<HttpResponse, HttpError>) -> bool {
+    match result {
+        Ok(response) => matches!(response.status(), StatusCode::TOO_MANY_REQUESTS | StatusCode::SERVICE_UNAVAILABLE),
+        Err(error) => error.kind() == HttpErrorKind::Timeout,
+    }
 }
 
 impl HedgingService {
@@ -76,15 +86,21 @@ impl HedgingService {
         Ok(HttpResponse::from_parts(parts, chunks.concat().into()))
     }
 
+    fn compute_timeout(&self, request: &HttpRequest, min_bytes_per_second: f64) -> Duration {
+        let transfer_time = Duration::from_secs_f64(request.body().content_length() as f64 / min_bytes_per_second);
+        self.added_latency + BASE_TIMEOUT + transfer_time
+    }
+
+    async fn send_with_timeout(&self, request: HttpRequest, duration: Duration) -> Result<HttpResponse, HttpError> {
+        timeout(duration, self.client.execute(request)).await.unwrap_or_else(|_| Err(self.record_timeout(duration)))
+    }
+
     async fn send_write(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
-        let byte_count = request.body().content_length() as u64;
-        let transfer_time = Duration::from_secs_f64(byte_count as f64 / MIN_UPLOAD_BYTES_PER_SECOND);
-        let duration = self.added_latency + BASE_TIMEOUT + transfer_time;
-        let permit = self.uploads.acquire_permit(request.uri().path(), byte_count).await;
-        let result = timeout(duration, self.client.execute(request)).await;
-        let result = result.unwrap_or_else(|_| Err(self.record_timeout(duration)));
+        let duration = self.compute_timeout(&request, MIN_UPLOAD_BYTES_PER_SECOND);
+        let permit = self.uploads.acquire_permit(request.uri().path(), request.body().content_length() as u64).await;
+        let result = self.send_with_timeout(request, duration).await;
         if let Some(permit) = permit {
-            permit.report_outcome(result.as_ref().is_err_and(|error| error.kind() == HttpErrorKind::Timeout), duration);
+            permit.report_outcome(indicates_congestion(&result), duration);
         }
         result
     }
@@ -122,9 +138,25 @@ impl HttpService for HedgingService {
     async fn call(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
         match *request.method() {
             Method::GET | Method::HEAD => self.send_read(request).await,
-            // The time of a bulk deletion, or of completing an upload, does not follow from the request's size.
+            Method::POST if request.uri().query().is_some_and(|query| query.starts_with("delete")) => {
+                let duration = self.compute_timeout(&request, MIN_DELETION_BYTES_PER_SECOND);
+                self.send_with_timeout(request, duration).await
+            }
+            // The time of completing a multipart upload does not follow from the request's size.
             Method::POST => self.client.execute(request).await,
             _ => self.send_write(request).await,
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn throttling_indicates_congestion() {
+        let build_response = |status| http::Response::builder().status(status).body(Vec::new().into()).unwrap();
+        let outcomes = [200, 403, 429, 500, 503].map(|status: u16| indicates_congestion(&Ok(build_response(status))));
+        assert_eq!(outcomes, [false, false, true, false, true]);
     }
 }

@@ -30,6 +30,7 @@ mod latency;
 mod listing;
 mod marker;
 mod partitioned;
+mod probe;
 #[cfg(test)]
 mod tests;
 mod transport;
@@ -39,13 +40,14 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-pub use absence::{PROBE_OBJECT_NAME, classify_not_found};
+pub use absence::classify_not_found;
 use branchline_types::{Error, Result, ResultExt, Secret};
 pub use latency::LatencyProfile;
 pub use marker::{Bucket, ClusterBucket};
 use object_store::aws::{AmazonS3Builder, AwsAuthorizer};
 use object_store::client::{HttpConnector, HttpRequestBody, ReqwestConnector};
 use object_store::{Certificate, ClientOptions, ObjectStore};
+pub use probe::build_probe_path;
 use prometheus_client::registry::Registry;
 use serde::{Deserialize, Serialize};
 pub use verified::UploadCheck;

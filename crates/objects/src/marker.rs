@@ -8,8 +8,8 @@ use futures::{StreamExt, TryStreamExt, future};
 use object_store::{ObjectStore, ObjectStoreExt};
 use serde::{Deserialize, Serialize};
 
-use crate::PROBE_OBJECT_NAME;
 use crate::partitioned::{combine_stores, compute_store_index};
+use crate::probe::is_probe_path;
 use crate::verified::{UploadCheck, VerifiedStore};
 
 pub(crate) const MARKER_OBJECT_NAME: &str = "cluster-id";
@@ -112,8 +112,8 @@ impl Bucket {
     pub async fn check_object_placement(&self) -> Result<()> {
         for (index, store) in self.0.iter().enumerate() {
             let paths = store.list(None).map_ok(|object| object.location);
-            let paths = paths
-                .try_filter(|path| future::ready(![MARKER_OBJECT_NAME, PROBE_OBJECT_NAME].contains(&path.as_ref())));
+            let paths =
+                paths.try_filter(|path| future::ready(path.as_ref() != MARKER_OBJECT_NAME && !is_probe_path(path)));
             let paths: Vec<_> = paths.take(SAMPLE_OBJECT_COUNT).try_collect().await.map_err(Error::unavailable)?;
             let misplaced_count = paths.iter().filter(|path| compute_store_index(path, self.0.len()) != index).count();
             // A misconfigured node of an earlier release can have left a few.

@@ -14,7 +14,7 @@ use object_store::{
     PutMode, PutMultipartOptions, PutOptions, PutPayload, PutResult, Result,
 };
 
-use crate::PROBE_OBJECT_NAME;
+use crate::probe::is_probe_path;
 
 const MAX_CONCURRENT_DELETES: usize = 32;
 
@@ -83,7 +83,7 @@ impl Display for PartitionedStore {
 #[async_trait]
 impl ObjectStore for PartitionedStore {
     async fn put_opts(&self, location: &Path, payload: PutPayload, options: PutOptions) -> Result<PutResult> {
-        if location.as_ref() == PROBE_OBJECT_NAME {
+        if is_probe_path(location) {
             return self.probe_stores(|store| store.put_opts(location, payload.clone(), options.clone())).await;
         }
         self.select_store(location).put_opts(location, payload, options).await
@@ -98,7 +98,7 @@ impl ObjectStore for PartitionedStore {
     }
 
     async fn get_opts(&self, location: &Path, options: GetOptions) -> Result<GetResult> {
-        if location.as_ref() == PROBE_OBJECT_NAME {
+        if is_probe_path(location) {
             return self.probe_stores(|store| store.get_opts(location, options.clone())).await;
         }
         self.select_store(location).get_opts(location, options).await

@@ -182,7 +182,7 @@ impl<C: clap::Args> ServeArguments<C> {
             enrollment::enroll_log_server(&context).await?;
         }
         if role != NodeRole::Gateway {
-            tokio::spawn(context.health.clone().monitor_object_store(context.objects.clone()));
+            tokio::spawn(context.health.clone().monitor_object_store(context.objects.clone(), context.name.clone()));
         }
         if matches!(role, NodeRole::ComputeAgent | NodeRole::PageServer) {
             tokio::spawn(context.health.clone().monitor_disk(context.data_directory.clone()));

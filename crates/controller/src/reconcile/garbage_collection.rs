@@ -61,7 +61,8 @@ async fn retry_while_shards_move<R: Future<Output = Result<Revision>>, F: Future
 
 /// Page servers retry their uploads without a limit.
 async fn wait_for_object_store_failure(controller: &Controller) -> Error {
-    let probe_store = || probe_object_store(&*controller.context.objects, true, OBJECT_PROBE_TIMEOUT);
+    let probe_store =
+        || probe_object_store(&*controller.context.objects, &controller.context.name, true, OBJECT_PROBE_TIMEOUT);
     loop {
         sleep(OBJECT_PROBE_INTERVAL).await;
         if let Err(error) = retry_until_timeout(OBJECT_PROBE_TIMEOUT / 2, probe_store).await {

@@ -26,7 +26,7 @@ struct Usage {
     decrease_count: u64,
     /// The running uploads of each database that has any.
     upload_counts: HashMap<String, usize>,
-    timed_out_databases: HashSet<String>,
+    congested_databases: HashSet<String>,
     /// The ID and database of each waiting upload. Admission is in this order, so that small ones do not starve a large one.
     queue: Vec<(u64, String)>,
     last_upload_id: u64,
@@ -71,7 +71,7 @@ impl Usage {
 
     /// The uploads that fill the window may hang for a reason that does not apply to this database.
     fn is_exempt(&self, database: &str) -> bool {
-        !self.upload_counts.contains_key(database) && !self.timed_out_databases.contains(database)
+        !self.upload_counts.contains_key(database) && !self.congested_databases.contains(database)
     }
 }
 
@@ -112,8 +112,8 @@ impl UploadWindow {
         decrease_count
     }
 
-    /// One upload may always run, and one of each database that has had no timeout since its last prompt upload. Returns
-    /// `None` if the limit does not apply.
+    /// One upload may always run, and one of each database that has had no congestion since its last prompt upload.
+    /// Returns `None` if the limit does not apply.
     pub async fn acquire_permit(&self, path: &str, byte_count: u64) -> Option<UploadPermit<'_>> {
         if byte_count < MIN_LIMITED_BYTES {
             return None;
@@ -126,18 +126,18 @@ impl UploadWindow {
 }
 
 impl UploadPermit<'_> {
-    pub fn report_outcome(self, has_timed_out: bool, timeout: Duration) {
+    pub fn report_outcome(self, is_congested: bool, timeout: Duration) {
         self.window.usage.send_modify(|usage| {
-            if has_timed_out {
-                usage.timed_out_databases.insert(self.database.clone());
+            if is_congested {
+                usage.congested_databases.insert(self.database.clone());
                 // Its other uploads may hang too, so every other database goes first. The sort is stable.
                 usage.queue.sort_by_key(|(_, database)| *database == self.database);
             }
-            if has_timed_out && usage.decrease_count == self.decrease_count {
+            if is_congested && usage.decrease_count == self.decrease_count {
                 usage.limit_bytes = usage.used_bytes / DECREASE_DIVISOR;
                 usage.decrease_count += 1;
-            } else if !has_timed_out && self.started_at.elapsed() <= timeout / PROMPT_TIME_DIVISOR {
-                usage.timed_out_databases.remove(&self.database);
+            } else if !is_congested && self.started_at.elapsed() <= timeout / PROMPT_TIME_DIVISOR {
+                usage.congested_databases.remove(&self.database);
                 let max_bytes = INITIAL_LIMIT_BYTES.max(2 * usage.used_bytes);
                 usage.limit_bytes = max_bytes.min(usage.limit_bytes + self.byte_count);
             }
@@ -165,20 +165,20 @@ mod tests {
     const UPLOAD_BYTES: u64 = 4 << 20;
     const TIMEOUT: Duration = Duration::from_secs(3600);
 
-    /// Returns how many of 32 uploads may run at once, after they have all reported `has_timed_out`.
-    fn run_uploads(window: &UploadWindow, has_timed_out: bool) -> usize {
+    /// Returns how many of 32 uploads may run at once, after they have all reported `is_congested`.
+    fn run_uploads(window: &UploadWindow, is_congested: bool) -> usize {
         let acquire_permit =
             |_| tokio::task::unconstrained(window.acquire_permit(PATH, UPLOAD_BYTES)).now_or_never()?;
         let permits: Vec<_> = (0..32).map_while(acquire_permit).collect();
         assert!(window.acquire_permit(PATH, 0).now_or_never().is_some(), "a probe waits");
-        permits.into_iter().map(|permit| permit.report_outcome(has_timed_out, TIMEOUT)).count()
+        permits.into_iter().map(|permit| permit.report_outcome(is_congested, TIMEOUT)).count()
     }
 
     #[tokio::test]
     async fn timeouts_lower_the_concurrency_and_prompt_uploads_restore_it() {
         let window = UploadWindow::default();
-        assert_eq!([true; 4].map(|has_timed_out| run_uploads(&window, has_timed_out)), [8, 2, 1, 1]);
-        assert_eq!([false; 6].map(|has_timed_out| run_uploads(&window, has_timed_out)), [1, 1, 2, 4, 8, 8]);
+        assert_eq!([true; 4].map(|is_congested| run_uploads(&window, is_congested)), [8, 2, 1, 1]);
+        assert_eq!([false; 6].map(|is_congested| run_uploads(&window, is_congested)), [1, 1, 2, 4, 8, 8]);
     }
 
     #[tokio::test]

@@ -86,7 +86,7 @@ async fn probe_fails_if_any_endpoint_refuses_it() {
     for servers in [[&healthy, &refusing], [&refusing, &healthy]] {
         let endpoints = servers.map(|server| server.url.clone()).into();
         let (store, _) = open_with_key(&ObjectStoreConfig { endpoints, ..build_config(&healthy) });
-        let path = PROBE_OBJECT_NAME.into();
+        let path = build_probe_path(&"node-1".into());
         for error in [store.put(&path, "".into()).await.unwrap_err(), store.head(&path).await.unwrap_err()] {
             assert!(matches!(error, object_store::Error::PermissionDenied { .. }), "{error}");
         }
