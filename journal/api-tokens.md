@@ -20,7 +20,8 @@ None was measured; the choice is about what a holder of the credential can reach
 
 The role is created when the bot asks for the URI, so creating a branch still starts no server, and other starts do not
 pay for it. Its comment records the branch, because setting the same password twice changes the salt, and the gateway's
-key for an open connection would stop working at the next move.
+key for an open connection would stop working at the next move. It also has an ID of the password. Without that, `uri` printed a
+password that never worked once `cluster_secret` had changed, which the format fixture of 204a753 showed.
 
 Routes are denied unless a table lists them, so a new route starts out as admin-only.
 

@@ -76,9 +76,13 @@ impl LoginMarker {
         Some(Self { branch: fields.next()?.parse().ok()?, grant_id: fields.next().map(str::parse).transpose().ok()? })
     }
 
-    fn build_statements(self) -> String {
+    fn format_comment(self) -> String {
         let grant = self.grant_id.map_or(String::new(), |id| format!(" {id}"));
-        build_comment_change(MARKER_ROLE_OID, Some(format!("{MARKER_PREFIX}{}{grant}", self.branch).as_bytes()))
+        format!("{MARKER_PREFIX}{}{grant}", self.branch)
+    }
+
+    fn build_statements(self) -> String {
+        build_comment_change(MARKER_ROLE_OID, Some(self.format_comment().as_bytes()))
     }
 }
 
@@ -87,15 +91,16 @@ fn build_owner_oid() -> String {
 }
 
 pub async fn create_owner_role(records: &Records, server: &Server, call: CreateOwnerRole) -> Result<()> {
-    let CreateOwnerRole { branch, grant_id, password } = call;
+    let CreateOwnerRole { branch, grant_id, password, password_id } = call;
     if records.branches.get_record(&branch).is_none_or(|record| record.owner.is_none()) {
         return Err(Error::refused(format!("no token owns branch {branch}")));
     }
     let mut login = lock_login(records, branch, server).await?;
-    let marker = LoginMarker { branch, grant_id: Some(grant_id) };
+    // The password of a grant changes with `cluster_secret`.
+    let comment = format!("{} {password_id}", LoginMarker { branch, grant_id: Some(grant_id) }.format_comment());
     let session = server.admin.open_session().await?;
     // Setting the same password again would change its salt, and open connections could then not move.
-    if read_marker(&server.admin).await? == Some(marker) {
+    if server.admin.get_role_comment(MARKER_ROLE_OID).await?.as_ref() == Some(&comment) {
         return Ok(());
     }
     // A delayed call must not replace the login of a later token.
@@ -115,7 +120,8 @@ pub async fn create_owner_role(records: &Records, server: &Server, call: CreateO
         .replace("{membership_deletion}", &build_membership_deletion(&format!("{owner_oid} IN (roleid, member)")))
         .replace("{verifier}", &postgres_protocol::password::scram_sha_256(password.expose_value().as_bytes()));
     let grants: String = query_json(&session, &DATABASE_GRANTS_QUERY.replace("{role}", BRANCH_OWNER_ROLE)).await?;
-    let statements = format!("{statements}; {grants}; {}", marker.build_statements());
+    let statements =
+        format!("{statements}; {grants}; {}", build_comment_change(MARKER_ROLE_OID, Some(comment.as_bytes())));
     server.admin.execute_with_priority(&session, &statements).await
 }
 

@@ -229,11 +229,12 @@ pub async fn issue_owner_login(
     branch: &BranchRecord,
 ) -> Result<(&'static str, Secret)> {
     let grant_id = derive_grant_id(token);
-    let password =
-        Secret::new(derive_secret(controller, "branchline branch owner v1", &format!("{} {grant_id}", branch.id)));
+    let seed = format!("{} {grant_id}", branch.id);
+    let password = Secret::new(derive_secret(controller, "branchline branch owner v1", &seed));
+    let password_id = derive_secret(controller, "branchline branch owner password ID v1", &seed);
     computes::assign_compute(controller, branch.id, Priority::TestBranch).await?;
     let node = computes::wait_for_compute(controller, branch.id).await?.node;
-    let call = CreateOwnerRole { branch: branch.id, grant_id, password: password.clone() };
+    let call = CreateOwnerRole { branch: branch.id, grant_id, password: password.clone(), password_id };
     controller.call_node(&node, &call, CREATE_ROLE_TIMEOUT).await?;
     Ok((BRANCH_OWNER_ROLE, password))
 }

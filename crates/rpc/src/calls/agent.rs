@@ -250,6 +250,8 @@ pub struct CreateOwnerRole {
     /// The login lasts as long as this `TokenGrantRecord`.
     pub grant_id: u64,
     pub password: Secret,
+    /// Changes with `password`, and does not reveal it.
+    pub password_id: String,
 }
 define_call!(CreateOwnerRole => ());
 
