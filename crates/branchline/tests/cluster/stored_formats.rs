@@ -13,13 +13,18 @@ use crate::harness::{TestCluster, capture_output, wait_until};
 use crate::metadata_backup::restore_and_start;
 
 #[tokio::test]
-async fn data_of_every_release_opens_whole() {
-    let fixtures = fs::read_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures")).unwrap();
-    let paths: Vec<_> = fixtures.map(|entry| entry.unwrap().path()).collect();
-    assert!(!paths.is_empty());
-    for path in paths {
-        check_fixture(&path).await;
-    }
+async fn data_of_d60ba0d_opens_whole() {
+    check_fixture("0.1.0-d60ba0d").await;
+}
+
+#[tokio::test]
+async fn data_of_cb91853_opens_whole() {
+    check_fixture("0.1.0-cb91853").await;
+}
+
+#[tokio::test]
+async fn data_of_204a753_opens_whole() {
+    check_fixture("0.1.0-204a753").await;
 }
 
 /// Gives a new cluster the object store and the log servers' disks of `directory`, and restores etcd from them.
@@ -36,7 +41,8 @@ async fn start_from_disks(directory: &Path) -> TestCluster {
     cluster
 }
 
-async fn check_fixture(path: &Path) {
+async fn check_fixture(release: &str) {
+    let path = format!("{}/tests/fixtures/{release}.tar.gz", env!("CARGO_MANIFEST_DIR"));
     let directory = tempfile::tempdir().unwrap();
     run_command(Command::new("tar").arg("-xzf").arg(path).arg("-C").arg(directory.path())).unwrap();
     let read_expected =
@@ -70,6 +76,9 @@ async fn check_fixture(path: &Path) {
     if directory.path().join("expected/slots").exists() {
         check_ledger(&cluster, read_expected).await;
     }
+    if directory.path().join("expected/moved-restored").exists() {
+        check_moved_database(&cluster, read_expected).await;
+    }
 
     // Compaction merges the release's layers with new ones.
     cluster.run_sql("shop", "ROLLBACK PREPARED 'pending'; UPDATE items SET note = note").await;
@@ -102,6 +111,16 @@ async fn check_ledger(cluster: &TestCluster, read_expected: impl Fn(&str) -> Str
     cluster.run_sql("ledger", "SELECT pg_reload_conf()").await;
     let segment_path = archive.path().join(read_expected("unarchived-segment"));
     wait_until("the backlog is archived", async || segment_path.exists()).await;
+}
+
+async fn check_moved_database(cluster: &TestCluster, read_expected: impl Fn(&str) -> String) {
+    let query = "SELECT count(*), sum(id) FROM orders";
+    assert_eq!(cluster.run_sql("moved", query).await, read_expected("moved-restored"));
+    for (source, state) in [("moved/main", "shared"), ("moved/main", "abandoned"), ("moved/restored", "restored")] {
+        let (branch, time) = (format!("moved/at-{state}"), read_expected(&format!("moved-{state}-time")));
+        cluster.run_json(&["branch", "create", &branch, "--from", source, "--at", &time]).await;
+        assert_eq!(cluster.run_sql(&branch, query).await, read_expected(&format!("moved-{state}")), "{branch}");
+    }
 }
 
 /// A later release may add fields.
