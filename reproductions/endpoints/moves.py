@@ -32,7 +32,7 @@ from reproductions.support.access import (
     start_local_gateway,
 )
 from reproductions.support.databases import CREATE_PLAIN_ORDERS, CREATE_TABLES, FAST_STORAGE_FLAGS, TWO_CONTROLLER_FLAGS
-from reproductions.support.moves import move_writes, start_blocked_move
+from reproductions.support.moves import has_writes_move_begun, move_writes, start_blocked_move
 from reproductions.support.network import ISOLATED_GROUP_ID, drop_packets, enter_network_namespace, restart_in_group
 from reproductions.support.nodes import pause_processes
 from reproductions.support.sessions import WAIT_FUNCTION, Database, wait_for_lock_waiters, wait_for_sleeping_query
@@ -136,7 +136,7 @@ def check_isolated_follower_does_not_revert_writes_move(context):
     port = cluster.nodes[cluster.get_compute("shop/main")["node"]]["control_port"]
     with drop_packets(*([f"meta skgid {ISOLATED_GROUP_ID} tcp dport {port}"] if context.should_inject_fault else [])):
         move = start_thread(cluster.run_command, *MOVE_WRITES_TO_OTHER)
-        has_moved = wait_until(lambda: cluster.require_command("branch", "show", "shop")["name"] == "other", 90)
+        has_moved = wait_until(lambda: has_writes_move_begun(cluster, "other"), 90)
         require_condition(has_moved, "the route did not change")
         # The leader joins the move after 5 s, and then needs the lock. The follower gives up after about 10 s.
         run_statement(locker, "BEGIN; LOCK pg_sequence")

@@ -20,7 +20,12 @@ from reproductions.harness import (
 )
 from reproductions.support.databases import FAST_STORAGE_FLAGS
 from reproductions.support.disasters import start_from_fixture
-from reproductions.support.moves import INSERT_IDENTITY_ORDERS, MOVE_WRITES, create_identity_orders
+from reproductions.support.moves import (
+    INSERT_IDENTITY_ORDERS,
+    MOVE_WRITES,
+    create_identity_orders,
+    has_writes_move_begun,
+)
 from reproductions.support.sessions import Database
 from reproductions.support.shop import (
     CREATE_ORDERS,
@@ -341,11 +346,7 @@ def check_sequence_restart_commits_during_writes_move(context):
     if not context.should_inject_fault:
         run_statement(connection, "COMMIT")
     move = start_thread(cluster.run_command, *MOVE_WRITES)
-
-    def has_route_changed():
-        return any(endpoint["branch"] == "restored" for endpoint in cluster.require_command("endpoint", "list", "shop"))
-
-    wait_until(lambda: move.done() or has_route_changed(), 30, 0.05)
+    wait_until(lambda: move.done() or has_writes_move_begun(cluster, "restored"), 30, 0.05)
     try_statement(connection, "COMMIT")
     require_equal("exit code of the move", move.result().exit_code, 0)
     return assert_no_repeated_id(uri, last_committed_id)

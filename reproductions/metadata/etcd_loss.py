@@ -40,6 +40,7 @@ from reproductions.support.disasters import (
     restore_metadata,
     start_database_with_proxy,
 )
+from reproductions.support.moves import has_writes_move_begun
 from reproductions.support.nodes import count_degraded_epochs, start_extra_node
 from reproductions.support.replication import start_import, start_source
 
@@ -100,12 +101,7 @@ def check_writes_keeps_its_commits_when_backups_fail_during_its_move(context):
     connection = context.open_connection(uri)
     run_statement(connection, "BEGIN; CREATE TABLE notes ()")
     move = start_thread(cluster.run_command, "endpoint", "set", "shop", "writes", "--branch", "child", "--timeout=60s")
-
-    def has_route_changed():
-        endpoints = cluster.require_command("endpoint", "list", "shop")
-        return any((endpoint["name"], endpoint["branch"]) == ("writes", "child") for endpoint in endpoints)
-
-    require_condition(wait_until(has_route_changed, 60), "the route has not changed")
+    require_condition(wait_until(lambda: has_writes_move_begun(cluster, "child"), 60), "the route has not changed")
     time.sleep(2)
     if context.should_inject_fault:
         proxy.set_rules(FAILING_BACKUPS)

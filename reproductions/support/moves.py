@@ -15,8 +15,10 @@ def assert_writes_moves(cluster, branch):
     assert_true(result.exit_code == 0, f"endpoint set writes --branch {branch}: {result}")
 
 
-def get_endpoint_branch(cluster, database, name):
-    return next(row["branch"] for row in cluster.require_command("endpoint", "list", database) if row["name"] == name)
+def has_writes_move_begun(cluster, branch):
+    """Return whether a move of writes to the branch of shop is pending or complete."""
+    writes = next(row for row in cluster.require_command("endpoint", "list", "shop") if row["name"] == "writes")
+    return branch in (writes["branch"], writes.get("pending_branch"))
 
 
 def start_blocked_move(context, cluster, branch, *flags):
@@ -25,7 +27,7 @@ def start_blocked_move(context, cluster, branch, *flags):
     blocker = context.open_connection(cluster.get_uri("shop", "writes"))
     run_statement(blocker, "BEGIN; INSERT INTO orders DEFAULT VALUES")
     move = start_thread(cluster.run_command, "endpoint", "set", "shop", "writes", "--branch", branch, *flags)
-    has_begun = wait_until(lambda: get_endpoint_branch(cluster, "shop", "writes") == branch, 10)
+    has_begun = wait_until(lambda: has_writes_move_begun(cluster, branch), 10)
     require_condition(has_begun, "the move did not begin within 10 s")
     time.sleep(0.5)
     return move

@@ -5,6 +5,7 @@ import time
 from psycopg.conninfo import make_conninfo
 
 from reproductions.harness import assert_true, format_time, require_condition, run_query, wait_until
+from reproductions.support.moves import has_writes_move_begun
 
 CREATE_ORDERS = "CREATE TABLE orders (id serial PRIMARY KEY, total int NOT NULL DEFAULT 10)"
 
@@ -77,11 +78,8 @@ def get_target_time():
 
 
 def wait_for_writes_branch(shop, branch):
-    def has_moved():
-        endpoints = shop.cluster.require_command("endpoint", "list", "shop")
-        return any((endpoint["name"], endpoint["branch"]) == ("writes", branch) for endpoint in endpoints)
-
-    require_condition(wait_until(has_moved, 30, 0.02), f"writes does not point to branch={branch} after 30 s")
+    has_begun = wait_until(lambda: has_writes_move_begun(shop.cluster, branch), 30, 0.02)
+    require_condition(has_begun, f"no move of writes to branch={branch} began within 30 s")
 
 
 def take_isolated_target_time():

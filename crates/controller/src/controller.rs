@@ -15,6 +15,7 @@ use tokio::time::{Interval, MissedTickBehavior};
 
 use crate::Config;
 use crate::clock::ClusterClock;
+use crate::operations::OperationRecord;
 use crate::placement::{RecentFaults, Reservations};
 use crate::records::PurgeRecord;
 
@@ -40,6 +41,7 @@ pub struct Controller {
     pub computes: TableCache<ComputeRecord>,
     pub compute_statuses: TableCache<ComputeStatusRecord>,
     pub shard_maps: TableCache<ShardMapRecord>,
+    pub operations: TableCache<OperationRecord>,
     pub purges: TableCache<PurgeRecord>,
     pub backup_progress: BackupProgress,
 }
@@ -62,6 +64,7 @@ impl Controller {
             computes: metadata.watch_table().await?,
             compute_statuses: metadata.watch_table().await?,
             shard_maps: metadata.watch_table().await?,
+            operations: metadata.watch_table().await?,
             purges: metadata.watch_table().await?,
             backup_progress: BackupProgress::start(&metadata).await?,
             context,

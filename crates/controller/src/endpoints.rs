@@ -6,7 +6,7 @@
 //! A branch that the read-write endpoint has left refuses the writes of all clients, so that none goes unnoticed to a
 //! branch that production no longer uses.
 //!
-//! Any controller can complete a change, and can be paused at any step. So each effect is conditional on the records
+//! A leader can be paused at any step, and resume after its successor. So each effect is conditional on the records
 //! that it was based on, and a transfer ends in three steps: its outcome is recorded, which refuses further changes of
 //! the target; the changes in progress end, and the metadata backup gets the outcome; and only then gateways release their clients.
 
@@ -22,8 +22,9 @@ use branchline_rpc::calls::agent::AllowWrites;
 use branchline_rpc::calls::gateway::{PrepareRoute, ServerAddress, SyncRoute};
 use branchline_types::{BranchId, Error, ErrorKind, Result, ResultExt};
 use futures::future::join_all;
+use serde::de::IgnoredAny;
 
-use crate::api::{DivergedCommits, SetEndpoint};
+use crate::api::{DivergedCommits, Endpoint, SetEndpoint, WRITES_BRANCH};
 use crate::controller::{Controller, retry_until_timeout};
 use crate::endpoint_transfer::{self, LoginPolicy};
 use crate::preconditions::{Preconditions, retry_while_fenced};
@@ -38,6 +39,9 @@ const PREPARATION_TIMEOUT: Duration = Duration::from_millis(300);
 /// How long open transactions can commit on the branch that a read-write endpoint has left.
 const DEFAULT_COMMIT_TIMEOUT: Duration = Duration::from_secs(5);
 const COUNT_TIMEOUT: Duration = Duration::from_secs(10);
+/// How long after its commit deadline requests wait for a move.
+const TRANSFER_TIMEOUT: Duration = Duration::from_secs(30);
+const POLL_INTERVAL: Duration = Duration::from_secs(1);
 const TRANSFER_STEP: &str = "outcome";
 
 pub async fn find_endpoint(
@@ -54,7 +58,30 @@ pub async fn find_endpoint(
     })
 }
 
-/// Completes the endpoint's pending transfer first.
+/// Waits until the leader has completed or reverted a pending move of `writes`.
+pub async fn wait_for_settled_writes(
+    controller: &Controller,
+    database: &DatabaseRecord,
+) -> Result<Versioned<EndpointRecord>> {
+    loop {
+        let current = find_endpoint(controller, database, WRITES_ENDPOINT).await?;
+        let Some(transfer) = current.get_pending_transfer() else { return Ok(current) };
+        if current.commit_deadline.is_none_or(|deadline| deadline + TRANSFER_TIMEOUT < controller.clock.get_time()) {
+            let [source, target] = [transfer.source, current.branch].map(|id| names::get_branch_name(controller, id));
+            return Err(Error::unavailable(format!(
+                "the move of writes from {0}/{source} to {0}/{target} has not ended; wait for it, or name a branch",
+                database.name
+            )));
+        }
+        let change = controller.endpoints.wait_until(|endpoints| {
+            endpoints.get_record(&current.get_key()).filter(|cached| cached.revision > current.revision)
+        });
+        tokio::time::timeout(POLL_INTERVAL, change).await.ok();
+    }
+}
+
+/// Completes the endpoint's pending transfer first, which an operation that failed can leave behind. Only an operation
+/// that changes routes may call it.
 pub async fn find_settled_endpoint(
     controller: &Controller,
     database: &DatabaseRecord,
@@ -71,11 +98,34 @@ pub async fn find_settled_endpoint(
 
 /// Identifies the transfer of one route version, whose outcome outlasts the next change of the endpoint's record.
 fn get_transfer_id(endpoint: &EndpointRecord) -> RequestId {
-    RequestId(format!("transfer-{}-{}-{}", endpoint.branch, endpoint.name, endpoint.version))
+    RequestId::new(format!("transfer-{}-{}-{}", endpoint.branch, endpoint.name, endpoint.version))
+}
+
+/// The operation of `endpoint set`.
+pub async fn set_endpoint(
+    controller: &Controller,
+    request: &RequestId,
+    database: &DatabaseRecord,
+    name: &str,
+    options: &SetEndpoint,
+) -> Result<Endpoint> {
+    let login_policy = LoginPolicy::from_flag(options.restore_logins);
+    let left_behind = move_endpoint(controller, request, database, name, options, login_policy).await?;
+    let endpoint = find_endpoint(controller, database, name).await?;
+    Ok(Endpoint { left_behind, ..crate::views::build_endpoint(controller, &endpoint).await? })
+}
+
+/// Tells whether an attempt of `request` has changed the route of the endpoint `name`.
+pub async fn has_changed_route(controller: &Controller, request: &RequestId, name: &str) -> Result<bool> {
+    Ok(request.load_outcome::<IgnoredAny>(controller, &format_route_step(name)).await?.is_some())
+}
+
+fn format_route_step(name: &str) -> String {
+    format!("route-{name}")
 }
 
 /// Starts the branch's server, and then routes the endpoint to it. `login_policy` applies before the route changes.
-pub async fn set_endpoint(
+pub async fn move_endpoint(
     controller: &Controller,
     request: &RequestId,
     database: &DatabaseRecord,
@@ -88,9 +138,9 @@ pub async fn set_endpoint(
         return Ok(Some(diverged));
     }
     let build_transaction =
-        || retry_while_fenced(|| build_route_change(controller, database, name, options, login_policy));
+        || retry_while_fenced(|| build_route_change(controller, request, database, name, options, login_policy));
     let (previous_branch, endpoint) =
-        request.commit_once(controller, &format!("route-{name}"), build_transaction).await?;
+        request.commit_once(controller, &format_route_step(name), build_transaction).await?;
     let report_route = |error: Error| error.report_change(format!("changed the route of {name}"));
     complete_route_change(controller, &find_endpoint(controller, database, name).await?).await.map_err(report_route)?;
     if endpoint.is_read_only || previous_branch == endpoint.branch {
@@ -125,7 +175,7 @@ async fn leave_lost_branch(
     let metadata = &controller.metadata;
     let build_transaction = || async {
         let current = find_endpoint(controller, database, name).await?;
-        let target = names::find_branch(controller, database, &options.branch).await?;
+        let target = names::find_branch_without_waiting(controller, database, &options.branch).await?;
         let source = metadata.get_required::<BranchRecord>(&current.branch).await?;
         let source_log = metadata.get_required::<LogRecord>(&source.id).await?;
         let Some(fork) = source.ancestry.iter().find(|fork| fork.branch == target.id) else {
@@ -170,13 +220,17 @@ async fn leave_lost_branch(
 /// Prepares the new branch. The outcome is the endpoint's previous branch and its new record.
 async fn build_route_change(
     controller: &Controller,
+    request: &RequestId,
     database: &DatabaseRecord,
     name: &str,
     options: &SetEndpoint,
     login_policy: LoginPolicy,
 ) -> Result<(Transaction, (BranchId, EndpointRecord))> {
+    if options.branch == WRITES_BRANCH {
+        find_settled_endpoint(controller, database, WRITES_ENDPOINT).await?;
+    }
     let current = find_settled_endpoint(controller, database, name).await?;
-    let preconditions = Preconditions::default().require_unchanged(&current);
+    let preconditions = request.get_preconditions().require_unchanged(&current);
     let branch = names::find_branch(controller, database, &options.branch).await?;
     crate::tokens::check_unowned(database, &branch)?;
     let server = computes::ensure_production_server(controller, branch.id).await?;

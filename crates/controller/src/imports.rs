@@ -194,7 +194,7 @@ pub async fn cut_over(controller: &Controller, request: &RequestId, name: &Strin
     let report_stop = |error: Error| error.report_change(format!("{name} has stopped following its source"));
     let build_transaction = || async {
         let import = find_import(controller, name).await?;
-        let is_repeated = import.cutover.as_ref().is_some_and(|cutover| cutover.request_id == request.0);
+        let is_repeated = import.cutover.as_ref().is_some_and(|cutover| cutover.request_id == request.id);
         let lsn = check_cutover(controller, request, &import, options).await;
         let lsn = lsn.map_err(|error| if is_repeated { report_stop(error) } else { error })?;
         let complete_cutover = async {
@@ -247,7 +247,7 @@ async fn build_publication(
 fn check_cutover_is_current(import: &ImportRecord, request: &RequestId, is_forced: bool) -> Result<()> {
     let ImportState::Finished { end_lsn } = import.state else { return Ok(()) };
     if is_forced
-        || import.cutover.as_ref().is_some_and(|cutover| cutover.request_id == request.0 && cutover.lsn <= end_lsn)
+        || import.cutover.as_ref().is_some_and(|cutover| cutover.request_id == request.id && cutover.lsn <= end_lsn)
     {
         return Ok(());
     }
@@ -314,7 +314,7 @@ async fn stop_following(
         false => Err(Error::not_found(format!("the import of {name} was canceled"))),
     };
     let set_cutover_lsn = |current: &mut ImportRecord| {
-        current.cutover = Some(Cutover { lsn, request_id: request.0.clone() });
+        current.cutover = Some(Cutover { lsn, request_id: request.id.clone() });
         check_identity(current)
     };
     controller.metadata.update_record(name, set_cutover_lsn).await?;

@@ -1,9 +1,9 @@
 //! The HTTP API, placement, healing and cleanup policy.
 //!
 //! A controller keeps no state of its own: every decision is an etcd transaction that requires the revisions it was
-//! based on, so any number of controllers can serve the API at once. One of them, the leader, also runs the background
-//! reconcilers. Leadership only avoids duplicate work; safety never depends on it. No commit or read passes through a
-//! controller.
+//! based on, so any number of controllers can serve the API at once. One of them, the leader, also executes the recorded
+//! `operations` and runs the background reconcilers. Leadership only avoids duplicate work; safety never depends on it.
+//! No commit or read passes through a controller.
 //!
 //! A restore shows how the modules fit together: `targets` resolves the time to a log position, `branches` records the
 //! branch and its pin in one transaction, `computes` assigns a server and waits for it, and `endpoints` moves the route
@@ -26,6 +26,7 @@ mod http;
 mod imports;
 mod names;
 mod nodes;
+mod operations;
 mod passwords;
 mod placement;
 mod preconditions;

@@ -6,7 +6,7 @@ use branchline_types::{BranchId, Error, Result};
 
 use crate::api::WRITES_BRANCH;
 use crate::controller::Controller;
-use crate::endpoints::{WRITES_ENDPOINT, find_endpoint};
+use crate::endpoints::{WRITES_ENDPOINT, find_endpoint, wait_for_settled_writes};
 
 const MAX_NAME_BYTES: usize = 63;
 
@@ -32,14 +32,14 @@ pub async fn find_database(controller: &Controller, name: &str) -> Result<Versio
     database.ok_or_else(|| Error::not_found(format!("database {name} does not exist; see `branchline database list`")))
 }
 
-/// Returns a branch that is not deleted. `name` may be [`WRITES_BRANCH`].
+/// Returns a branch that is not deleted. `name` may be [`WRITES_BRANCH`], which waits for the outcome of a pending move.
 pub async fn find_branch(
     controller: &Controller,
     database: &DatabaseRecord,
     name: &str,
 ) -> Result<Versioned<BranchRecord>> {
     if name == WRITES_BRANCH {
-        return get_live_branch(controller, find_endpoint(controller, database, WRITES_ENDPOINT).await?.branch).await;
+        return get_live_branch(controller, wait_for_settled_writes(controller, database).await?.branch).await;
     }
     validate_name("branch", name)?;
     let branch = match controller.metadata.get_record::<BranchNameRecord>(&(database.id, name.to_owned())).await? {
@@ -49,6 +49,23 @@ pub async fn find_branch(
     branch.filter(|branch| branch.deleted_at.is_none()).ok_or_else(|| {
         Error::not_found(format!("branch {0}/{name} does not exist; see `branchline branch list {0}`", database.name))
     })
+}
+
+/// Like [`find_branch`], for a request that only reports. During a pending move, [`WRITES_BRANCH`] is still its source.
+pub async fn find_branch_without_waiting(
+    controller: &Controller,
+    database: &DatabaseRecord,
+    name: &str,
+) -> Result<Versioned<BranchRecord>> {
+    if name != WRITES_BRANCH {
+        return find_branch(controller, database, name).await;
+    }
+    get_live_branch(controller, find_endpoint(controller, database, WRITES_ENDPOINT).await?.get_settled_branch()).await
+}
+
+/// Returns the cached name of a branch, for a message.
+pub fn get_branch_name(controller: &Controller, id: BranchId) -> String {
+    controller.branches.get_record(&id).map_or(id.to_string(), |record| record.name.clone())
 }
 
 /// Returns `NotFound` if the branch or its database is deleted.

@@ -1,26 +1,46 @@
 //! Exactly-once effects for API requests.
 
-use branchline_metadata::{Record, Transaction};
-use branchline_types::Result;
+use std::sync::Arc;
+
+use branchline_metadata::{Record, Transaction, Versioned};
+use branchline_types::{Error, Result};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use crate::controller::Controller;
+use crate::operations::OperationRecord;
 use crate::preconditions::Preconditions;
 use crate::records::RequestRecord;
 
 /// The identity of one API request, which its retries share.
 #[derive(Clone, Debug)]
-pub struct RequestId(pub String);
+pub struct RequestId {
+    pub id: String,
+    /// A step commits only while this record is unchanged, which means that the operation has no outcome.
+    operation: Option<Arc<Versioned<OperationRecord>>>,
+}
 
 impl RequestId {
+    pub fn new(id: String) -> Self {
+        Self { id, operation: None }
+    }
+
+    pub fn for_operation(record: Arc<Versioned<OperationRecord>>) -> Self {
+        Self { id: record.request_id.clone(), operation: Some(record) }
+    }
+
     /// For a request that has no idempotency key, and for reconcilers.
     pub fn generate() -> Self {
-        Self(format!("{:032x}", rand::random::<u128>()))
+        Self::new(format!("{:032x}", rand::random::<u128>()))
     }
 
     fn build_key(&self, step: &str) -> String {
-        format!("{}/{step}", self.0)
+        format!("{}/{step}", self.id)
+    }
+
+    /// Returns the conditions of an effect outside [`Self::commit_once`].
+    pub fn get_preconditions(&self) -> Preconditions {
+        self.operation.iter().fold(Preconditions::default(), |conditions, record| conditions.require_unchanged(record))
     }
 
     /// Adds the condition that `step` has not been committed.
@@ -31,7 +51,7 @@ impl RequestId {
     pub async fn load_outcome<T: DeserializeOwned>(&self, controller: &Controller, step: &str) -> Result<Option<T>> {
         let key = RequestRecord::build_key(&self.build_key(step));
         let record = controller.metadata.get_record::<RequestRecord>(&key).await?;
-        let decode = |outcome| serde_json::from_value(outcome).map_err(branchline_types::Error::corruption);
+        let decode = |outcome| serde_json::from_value(outcome).map_err(Error::corruption);
         record.map(|record| decode(record.value.outcome)).transpose()
     }
 
@@ -61,9 +81,18 @@ impl RequestId {
                 created_at: controller.clock.get_time(),
                 outcome: serde_json::to_value(&outcome).expect("outcomes serialize as JSON"),
             };
-            let transaction = transaction.require_absent::<RequestRecord>(&record.get_key()).put_record(&record);
+            let mut transaction = transaction.require_absent::<RequestRecord>(&record.get_key()).put_record(&record);
+            if let Some(operation) = &self.operation {
+                transaction = transaction.require_unchanged(operation);
+            }
             if controller.metadata.commit_transaction(transaction).await?.is_some() {
                 return Ok(outcome);
+            }
+            if let Some(operation) = &self.operation {
+                let current = controller.metadata.get_record::<OperationRecord>(&operation.get_key()).await?;
+                if current.is_none_or(|current| current.revision != operation.revision) {
+                    return Err(Error::fenced("another controller has ended the operation"));
+                }
             }
         }
     }

@@ -7,12 +7,12 @@ use branchline_metadata::records::{BranchRecord, DatabaseRecord};
 use branchline_rpc::calls::endpoint_state::RollBackPrepared;
 use branchline_rpc::calls::history::{FindPreparedXid, LoggedXid};
 use branchline_types::{BranchId, Error, ErrorKind, Result};
+use futures::future::try_join_all;
 
 use crate::api::{CreateBranch, DivergedCommits, RecoverBranch, RestoreBranch, SetEndpoint, Target, WRITES_BRANCH};
 use crate::controller::Controller;
 use crate::endpoint_transfer::{self, LoginPolicy};
 use crate::placement::Priority;
-use crate::preconditions::Preconditions;
 use crate::request::RequestId;
 use crate::{branches, computes, endpoints, history, names};
 
@@ -30,6 +30,7 @@ pub async fn restore_branch(
     database: &DatabaseRecord,
     source_name: &str,
     options: &RestoreBranch,
+    is_admin: bool,
 ) -> Result<(BranchId, Option<DivergedCommits>)> {
     let warming_wait = get_warming_wait(options);
     if warming_wait > MAX_WARMING_WAIT {
@@ -37,13 +38,22 @@ pub async fn restore_branch(
     }
     let mut has_read_only_endpoint = false;
     let mut writes_source = None;
-    for name in &options.endpoints {
-        match endpoints::find_endpoint(controller, database, name).await? {
-            endpoint if endpoint.is_read_only => has_read_only_endpoint = true,
-            endpoint => writes_source = Some(endpoint.branch),
-        }
+    if !options.endpoints.is_empty() {
+        let (records, writes) = tokio::join!(
+            try_join_all(options.endpoints.iter().map(|name| endpoints::find_endpoint(controller, database, name))),
+            endpoints::find_settled_endpoint(controller, database, endpoints::WRITES_ENDPOINT)
+        );
+        let (records, writes) = (records?, writes?);
+        has_read_only_endpoint = records.iter().any(|endpoint| endpoint.is_read_only);
+        writes_source = records.iter().any(|endpoint| !endpoint.is_read_only).then_some(writes.branch);
     }
     let build_transaction = || async {
+        // A copy of a token's branch could serve an endpoint, and so put that token's writes into production.
+        if !is_admin && is_owned_by_token(controller, database, source_name).await? {
+            return Err(Error::refused(format!(
+                "only an admin token can restore {source_name}, which belongs to a token"
+            )));
+        }
         if let Some(source) = writes_source.filter(|_| !options.force) {
             endpoint_transfer::check_source(controller, database, source).await?;
         }
@@ -54,11 +64,16 @@ pub async fn restore_branch(
     };
     let branch = request.commit_once(controller, "create", build_transaction).await?;
     let result = route_to_branch(controller, request, database, branch, options, has_read_only_endpoint).await;
-    let report_creation = |error: Error| {
-        let name = controller.branches.get_record(&branch).map_or(branch.to_string(), |record| record.name.clone());
-        error.report_change(format!("created branch {name}"))
-    };
+    let report_creation =
+        |error: Error| error.report_change(format!("created branch {}", names::get_branch_name(controller, branch)));
     Ok((branch, result.map_err(report_creation)?))
+}
+
+async fn is_owned_by_token(controller: &Controller, database: &DatabaseRecord, name: &str) -> Result<bool> {
+    match names::find_branch_without_waiting(controller, database, name).await {
+        Err(error) if error.kind == ErrorKind::NotFound => Ok(false),
+        result => Ok(result?.owner.is_some()),
+    }
 }
 
 async fn route_to_branch(
@@ -72,7 +87,7 @@ async fn route_to_branch(
     let login_policy = LoginPolicy::from_flag(options.restore_logins);
     let prepare_logins = async {
         if has_read_only_endpoint {
-            endpoint_transfer::prepare_logins(controller, database, branch, login_policy, &Preconditions::default())
+            endpoint_transfer::prepare_logins(controller, database, branch, login_policy, &request.get_preconditions())
                 .await?;
         }
         Ok(())
@@ -94,8 +109,19 @@ async fn route_to_branch(
     // Moving the writes waits for open transactions, which must not delay the reads.
     endpoints.sort_by_key(|endpoint| endpoint == endpoints::WRITES_ENDPOINT);
     let mut left_behind = None;
-    for endpoint in &endpoints {
-        match endpoints::set_endpoint(controller, request, database, endpoint, &route, LoginPolicy::Prepared).await {
+    for (index, endpoint) in endpoints.iter().enumerate() {
+        // Another operation can have run between a failure of this one and its retry.
+        for moved in &endpoints[..index] {
+            if endpoints::find_endpoint(controller, database, moved).await?.branch != branch
+                && !endpoints::has_changed_route(controller, request, endpoint).await?
+            {
+                return Err(Error::internal(format!(
+                    "created branch {}, but {endpoint} did not move, because a later command has moved {moved}",
+                    route.branch
+                )));
+            }
+        }
+        match endpoints::move_endpoint(controller, request, database, endpoint, &route, LoginPolicy::Prepared).await {
             // A refusal promises that nothing has changed.
             Err(error) if error.kind == ErrorKind::Refused => {
                 return Err(Error::internal(format!(

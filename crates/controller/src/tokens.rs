@@ -143,7 +143,7 @@ pub async fn create_token(controller: &Controller, request: &RequestId, options:
         if controller.metadata.get_record::<TokenRecord>(name).await?.is_some() {
             return Err(Error::refused(format!("token {name} already exists")));
         }
-        let seed = RequestId::generate().0;
+        let seed = RequestId::generate().id;
         let created_at = controller.clock.get_time();
         let expires_at = lifetime_seconds.map(|seconds| created_at + Duration::from_secs(seconds));
         let token = Token {

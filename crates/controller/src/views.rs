@@ -46,7 +46,7 @@ pub async fn build_database_summaries(
 }
 
 pub async fn build_database(controller: &Controller, database: &DatabaseRecord) -> Result<api::Database> {
-    let branch = endpoints::find_endpoint(controller, database, endpoints::WRITES_ENDPOINT).await?.branch;
+    let branch = endpoints::find_endpoint(controller, database, endpoints::WRITES_ENDPOINT).await?.get_settled_branch();
     let get_logical_size = || async {
         let page_server = Candidates::load(controller, NodeRole::PageServer).choose_page_server(&[])?;
         match controller.call_node(&page_server, &GetLogicalSize { branch }, SIZE_TIMEOUT).await {
@@ -124,7 +124,7 @@ pub async fn list_branches(
             protected: branch.is_protected,
             allow_outbound: branch.allows_outbound,
             owner: branch.owner.clone(),
-            endpoints: endpoints.iter().filter(|e| e.branch == branch.id).map(|e| e.name.clone()).collect(),
+            endpoints: endpoints.iter().filter(|e| e.get_settled_branch() == branch.id).map(|e| e.name.clone()).collect(),
             compute: running_computes.get(&branch.id).map(|(compute, backpressure)| api::Compute {
                 node: compute.node.to_string(),
                 pid: compute.pid,
@@ -157,10 +157,14 @@ pub async fn build_branch(controller: &Controller, database: &DatabaseRecord, br
 }
 
 pub async fn build_endpoint(controller: &Controller, endpoint: &EndpointRecord) -> Result<api::Endpoint> {
-    let branch = controller.metadata.get_required::<BranchRecord>(&endpoint.branch).await?;
+    let load_name = async |id| Result::<_>::Ok(controller.metadata.get_required::<BranchRecord>(&id).await?.value.name);
     Ok(api::Endpoint {
         name: endpoint.name.clone(),
-        branch: branch.value.name,
+        branch: load_name(endpoint.get_settled_branch()).await?,
+        pending_branch: match endpoint.get_pending_transfer() {
+            Some(_) => Some(load_name(endpoint.branch).await?),
+            None => None,
+        },
         read_only: endpoint.is_read_only,
         left_behind: None,
     })

@@ -90,7 +90,8 @@ impl EndpointCommand {
                 let endpoints: Vec<Endpoint> = client.get_resource(&["databases", &database, "endpoints"]).await?;
                 let format_row = |endpoint: &Endpoint| {
                     let access = if endpoint.read_only { "read-only" } else { "read-write" };
-                    [endpoint.name.clone(), endpoint.branch.clone(), access.to_owned()]
+                    let pending_move = endpoint.pending_branch.as_ref().map(|name| format!(" (moving to {name})"));
+                    [endpoint.name.clone(), endpoint.branch.clone() + &pending_move.unwrap_or_default(), access.to_owned()]
                 };
                 let header = ["ENDPOINT", "BRANCH", "ACCESS"];
                 session

@@ -15,8 +15,12 @@ async fn connect_to_writes(cluster: &TestCluster) -> Client {
     connect_to_uri(&cluster.get_endpoint_uri("shop", "writes").await).await.unwrap()
 }
 
-async fn get_writes_branch(cluster: &TestCluster) -> String {
-    get_text(&cluster.run_json(&["branch", "show", "shop"]).await["name"])
+async fn wait_for_pending_move(cluster: &TestCluster, target: &str) {
+    let is_pending = async || {
+        let endpoints = cluster.run_json(&["endpoint", "list", "shop"]).await;
+        endpoints.as_array().unwrap().iter().any(|endpoint| endpoint["pending_branch"] == target)
+    };
+    wait_until("the move is pending", is_pending).await;
 }
 
 /// Runs `statements`, and creates the branch `past` after them.
@@ -74,7 +78,7 @@ async fn no_id_is_issued_twice_while_transactions_finish_and_the_controller_rest
     let slow_writer = connect_to_writes(&cluster).await;
     slow_writer.batch_execute("BEGIN; SELECT 1").await.unwrap();
     let finish_transaction = async {
-        wait_until("the route has changed", async || get_writes_branch(&cluster).await == "past").await;
+        wait_for_pending_move(&cluster, "past").await;
         cluster.kill_nodes(&["controller-1"]).await;
         cluster.start_node("controller-1").await;
         let ids = insert_rows(&slow_writer, 100_000).await;
@@ -104,7 +108,7 @@ async fn prepared_transactions_are_named_and_refuse_the_move_unless_it_is_forced
 
     writer.batch_execute("BEGIN; INSERT INTO orders VALUES (2)").await.unwrap();
     let prepare_during_move = async {
-        wait_until("the route has changed", async || get_writes_branch(&cluster).await == "past").await;
+        wait_for_pending_move(&cluster, "past").await;
         writer.batch_execute("PREPARE TRANSACTION 'late'").await.unwrap();
     };
     let (message, ()) = tokio::join!(cluster.expect_failure(REFUSED, &MOVE_WRITES), prepare_during_move);
@@ -132,8 +136,8 @@ async fn previous_production_branch_neither_expires_nor_is_deleted_during_the_mo
     let blocker = cluster.connect_to_branch("shop/fix").await;
     blocker.batch_execute("BEGIN; CREATE TABLE items ()").await.unwrap();
     let delete_source = async {
-        let has_left = async || cluster.run_json(&["branch", "show", "shop"]).await["name"] == "reports";
-        wait_until("the transfer is pending", has_left).await;
+        wait_for_pending_move(&cluster, "reports").await;
+        assert_eq!(cluster.run_json(&["branch", "show", "shop"]).await["name"], "fix");
         assert!(cluster.expect_failure(3, &["branch", "delete", "shop/fix"]).await.contains("endpoint writes"));
         blocker.batch_execute("COMMIT").await.unwrap();
     };

@@ -110,6 +110,9 @@ pub struct Standby {
 pub struct Endpoint {
     pub name: String,
     pub branch: String,
+    /// The target of a move that holds the endpoint's transactions, and can still be refused.
+    #[serde(default)]
+    pub pending_branch: Option<String>,
     pub read_only: bool,
     /// Only in the response to a move of a read-write endpoint.
     #[serde(default, skip_serializing_if = "Option::is_none")]

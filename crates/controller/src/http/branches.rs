@@ -12,10 +12,11 @@ use utoipa_axum::routes;
 use super::{ApiResult, Body, QueryString, Shared};
 use crate::api::*;
 use crate::controller::Controller;
-use crate::names::{find_branch, find_database};
+use crate::names::{find_branch, find_branch_without_waiting, find_database};
+use crate::operations::{Operation, run_operation};
 use crate::request::RequestId;
 use crate::tokens::{self, Caller};
-use crate::{branches, restore, swap, uris, views};
+use crate::{branches, restore, uris, views};
 
 pub fn build_routes() -> OpenApiRouter<Arc<Controller>> {
     OpenApiRouter::new()
@@ -72,7 +73,7 @@ async fn show_branch(
     Path((database, branch)): Path<(String, String)>,
 ) -> ApiResult<Branch> {
     let database = find_database(&controller, &database).await?;
-    let branch = find_branch(&controller, &database, &branch).await?;
+    let branch = find_branch_without_waiting(&controller, &database, &branch).await?;
     Ok(Json(redact_branch(&caller, views::build_branch(&controller, &database, branch.id).await?)))
 }
 
@@ -132,13 +133,8 @@ async fn restore_branch(
     Body(options): Body<RestoreBranch>,
 ) -> ApiResult<Branch> {
     let database = find_database(&controller, &database).await?;
-    // A copy of a token's branch could serve an endpoint, and so put that token's writes into production.
-    if caller.get_limited_token().is_some() && find_branch(&controller, &database, &branch).await?.owner.is_some() {
-        return Err(
-            Error::refused(format!("only an admin token can restore {branch}, which belongs to a token")).into()
-        );
-    }
-    let (branch, left_behind) = restore::restore_branch(&controller, &request, &database, &branch, &options).await?;
+    let operation = Operation::Restore { source: branch, options, is_admin: caller.get_limited_token().is_none() };
+    let (branch, left_behind) = run_operation(&controller, &request, database.id, operation).await?;
     Ok(Json(redact_branch(
         &caller,
         Branch { left_behind, ..views::build_branch(&controller, &database, branch).await? },
@@ -157,7 +153,7 @@ async fn swap_compute(
 ) -> ApiResult<Branch> {
     let database = find_database(&controller, &database).await?;
     let branch = find_branch(&controller, &database, &branch).await?.id;
-    let swap = swap::swap_compute(&controller, &request, branch, &options).await?;
+    let swap = run_operation(&controller, &request, database.id, Operation::Swap { branch, options }).await?;
     Ok(Json(Branch { swap, ..views::build_branch(&controller, &database, branch).await? }))
 }
 
@@ -168,7 +164,7 @@ async fn get_swap_progress(
     Path((database, branch)): Path<(String, String)>,
 ) -> ApiResult<Option<String>> {
     let database = find_database(&controller, &database).await?;
-    let compute = controller.computes.get_record(&find_branch(&controller, &database, &branch).await?.id);
+    let compute = controller.computes.get_record(&find_branch_without_waiting(&controller, &database, &branch).await?.id);
     Ok(Json(compute.and_then(|compute| Some(compute.get_replacement()?.progress.clone()))))
 }
 

@@ -14,8 +14,8 @@ use utoipa_axum::routes;
 use super::{ApiResult, Body, QueryString, Shared};
 use crate::api::*;
 use crate::controller::Controller;
-use crate::endpoint_transfer::LoginPolicy;
 use crate::names::find_database;
+use crate::operations::{Operation, run_operation};
 use crate::reconcile;
 use crate::request::RequestId;
 use crate::tokens::Caller;
@@ -162,11 +162,7 @@ async fn set_endpoint(
     Body(options): Body<SetEndpoint>,
 ) -> ApiResult<Endpoint> {
     let database = find_database(&controller, &database).await?;
-    let login_policy = LoginPolicy::from_flag(options.restore_logins);
-    let left_behind =
-        endpoints::set_endpoint(&controller, &request, &database, &endpoint, &options, login_policy).await?;
-    let endpoint = endpoints::find_endpoint(&controller, &database, &endpoint).await?;
-    Ok(Json(Endpoint { left_behind, ..views::build_endpoint(&controller, &endpoint).await? }))
+    Ok(Json(run_operation(&controller, &request, database.id, Operation::SetEndpoint { endpoint, options }).await?))
 }
 
 #[utoipa::path(get, path = "/v1/databases/{database}/endpoints/{endpoint}/uri", params(UriQuery), responses((status = OK, body = Uri)))]

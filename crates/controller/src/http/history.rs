@@ -10,7 +10,7 @@ use utoipa_axum::routes;
 use super::{ApiResult, QueryString, Shared};
 use crate::api::{History, HistoryQuery, ServerLog, ServerLogQuery};
 use crate::controller::Controller;
-use crate::names::{find_branch, find_database};
+use crate::names::{find_branch_without_waiting, find_database};
 use crate::{history, server_logs};
 
 pub fn build_routes() -> OpenApiRouter<Arc<Controller>> {
@@ -27,7 +27,7 @@ async fn search_history(
     QueryString(query): QueryString<HistoryQuery>,
 ) -> ApiResult<History> {
     let database = find_database(&controller, &database).await?;
-    let branch = find_branch(&controller, &database, &branch).await?;
+    let branch = find_branch_without_waiting(&controller, &database, &branch).await?;
     Ok(Json(history::search_history(&controller, &database, &branch, query).await?))
 }
 
@@ -41,6 +41,6 @@ async fn read_server_log(
     QueryString(query): QueryString<ServerLogQuery>,
 ) -> ApiResult<ServerLog> {
     let database = find_database(&controller, &database).await?;
-    let branch = find_branch(&controller, &database, &branch).await?;
+    let branch = find_branch_without_waiting(&controller, &database, &branch).await?;
     Ok(Json(server_logs::read_server_log(&controller, branch.id, query.cursor.as_deref()).await?))
 }

@@ -112,6 +112,6 @@ impl<S: Sync> FromRequestParts<S> for RequestId {
         let Some(key) = parts.headers.get(IDEMPOTENCY_KEY_HEADER) else { return Ok(Self::generate()) };
         let caller = parts.extensions.get::<Caller>().and_then(Caller::get_name).unwrap_or_default();
         let identity = [format!("{caller} {} {} ", parts.method, parts.uri.path()).as_bytes(), key.as_bytes()].concat();
-        Ok(Self(blake3::hash(&identity).to_hex().to_string()))
+        Ok(Self::new(blake3::hash(&identity).to_hex().to_string()))
     }
 }

@@ -18,7 +18,7 @@ use crate::request::RequestId;
 use crate::resources::CacheDemand;
 use crate::{computes, endpoints, swap};
 
-/// The request that changed a route has this long to complete the change itself.
+/// The command of an operation that failed during a route change has this long to repeat it.
 const ROUTE_CHANGE_TIMEOUT: Duration = Duration::from_secs(5);
 const IDLE_STOP_TIMEOUT: Duration = Duration::from_secs(15);
 const MAX_CONCURRENT_ASSIGNMENTS: usize = 32;
@@ -134,7 +134,9 @@ impl ComputeReconciler {
 
     fn complete_route_changes(&self) {
         for endpoint in self.controller.endpoints.list_records(&()) {
-            if !endpoint.unfenced_branches.is_empty() {
+            if !endpoint.unfenced_branches.is_empty()
+                && !crate::operations::has_pending_route_change(&self.controller, endpoint.branch.get_database())
+            {
                 let key = (endpoint.branch.get_database(), endpoint.name.clone());
                 self.route_changes.start_step(key.clone(), |controller| async move {
                     tokio::time::sleep(ROUTE_CHANGE_TIMEOUT).await;

@@ -12,7 +12,7 @@ use futures::{StreamExt, TryStreamExt};
 use super::StepRunner;
 use crate::controller::Controller;
 use crate::records::{CreationRecord, PurgeRecord, RequestRecord};
-use crate::{branches, database_deletion, databases, swap};
+use crate::{branches, database_deletion, databases, operations, swap};
 
 /// A retry of an API request must arrive within this time.
 const REQUEST_LIFETIME: Duration = Duration::from_secs(86_400);
@@ -28,6 +28,7 @@ pub struct ExpiryReconciler {
     sweeps: StepRunner<String>,
     record_scans: StepRunner<()>,
     swap_expiries: StepRunner<()>,
+    operation_expiries: StepRunner<()>,
     last_record_scan_at: Instant,
 }
 
@@ -38,6 +39,7 @@ impl ExpiryReconciler {
             sweeps: StepRunner::new(&controller, "deleting purged objects", MAX_CONCURRENT_STEPS),
             record_scans: StepRunner::new(&controller, "expiring records", 1),
             swap_expiries: StepRunner::new(&controller, "cleaning up after swaps", 1),
+            operation_expiries: StepRunner::new(&controller, "deleting finished operations", 1),
             last_record_scan_at: Instant::now(),
             controller,
         }
@@ -45,6 +47,7 @@ impl ExpiryReconciler {
 
     pub fn start_steps(&mut self) {
         self.swap_expiries.start_step((), |controller| async move { swap::clean_up_swaps(&controller).await });
+        self.operation_expiries.start_step((), |controller| async move { operations::delete_finished_operations(&controller).await });
         let Ok(now) = self.controller.get_cleanup_time() else { return };
         for database in self.controller.databases.list_records(&()) {
             if let Some(expiry) = database_deletion::build_expiry(&self.controller, &database, now) {

@@ -1,5 +1,5 @@
-//! Elects the controller that runs the reconcilers. It compares no clocks: a leader is dead once its record's revision
-//! has stopped changing. A controller that reaches more nodes than the leader does takes over too.
+//! Elects the controller that runs the operations and reconcilers. It compares no clocks: a leader is dead once its
+//! record's revision has stopped changing. A controller that reaches more nodes than the leader does takes over too.
 
 use std::collections::HashSet;
 use std::convert::Infallible;
@@ -9,15 +9,20 @@ use branchline_metadata::records::LeaderRecord;
 use branchline_metadata::{Revision, Transaction};
 use branchline_types::{NodeName, Result};
 use parking_lot::Mutex;
+use tokio::sync::watch;
 
 use crate::controller::Controller;
 
 const RENEWAL_INTERVAL: Duration = Duration::from_millis(500);
 const LEADER_TIMEOUT: Duration = Duration::from_secs(2);
+/// Applies to a leader that also fails this controller's probes. Every restore waits for its successor.
+const UNREACHABLE_LEADER_TIMEOUT: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub struct Leadership {
     renewed_at: Mutex<Option<Instant>>,
+    /// A term lasts until etcd names another leader, and so outlasts an outage of etcd.
+    is_in_term: watch::Sender<bool>,
     /// The nodes that answered the last probe of this controller.
     reached_nodes: Mutex<HashSet<NodeName>>,
 }
@@ -25,6 +30,18 @@ pub struct Leadership {
 impl Leadership {
     pub fn is_leader(&self) -> bool {
         self.renewed_at.lock().is_some_and(|renewed_at| renewed_at.elapsed() < LEADER_TIMEOUT)
+    }
+
+    /// Starts `work` at the start of each of this controller's terms, and drops it at the end.
+    pub async fn run_in_each_term<F: Future<Output = Infallible>>(&self, work: impl Fn() -> F) -> Infallible {
+        let mut receiver = self.is_in_term.subscribe();
+        loop {
+            receiver.wait_for(|is_in_term| *is_in_term).await.expect("self owns the sender");
+            tokio::select! {
+                never = work() => return never,
+                _ = receiver.wait_for(|is_in_term| !is_in_term) => {}
+            }
+        }
     }
 
     pub fn record_probe(&self, node: &NodeName, is_reached: bool) {
@@ -63,16 +80,21 @@ impl Leadership {
         let current = controller.metadata.get_record::<LeaderRecord>(&()).await?;
         if let Some(leader) = current.as_ref().filter(|leader| leader.controller != controller.context.name) {
             *self.renewed_at.lock() = None;
+            self.is_in_term.send_replace(false);
             if leader.revision != last_change.0 {
                 *last_change = (leader.revision, Instant::now());
             }
-            if last_change.1.elapsed() < LEADER_TIMEOUT && !should_depose {
+            let is_reached = self.reached_nodes.lock().contains(&leader.controller);
+            let timeout = if is_reached { LEADER_TIMEOUT } else { UNREACHABLE_LEADER_TIMEOUT };
+            if last_change.1.elapsed() < timeout && !should_depose {
                 return Ok(());
             }
         }
         let claim = LeaderRecord { controller: controller.context.name.clone() };
         let transaction = Transaction::new().require_current(&(), current.as_ref()).put_record(&claim);
-        *self.renewed_at.lock() = controller.metadata.commit_transaction(transaction).await?.map(|_| started_at);
+        let is_elected = controller.metadata.commit_transaction(transaction).await?.is_some();
+        *self.renewed_at.lock() = is_elected.then_some(started_at);
+        self.is_in_term.send_if_modified(|is_in_term| is_elected && !std::mem::replace(is_in_term, true));
         Ok(())
     }
 }

@@ -78,6 +78,7 @@ pub async fn run_reconcilers(controller: Arc<Controller>) -> Infallible {
         never = repeat_as_leader(&leadership, SLOW_INTERVAL, || restored_log_reconciler.start_steps()) => never,
         never = repeat_as_leader(&leadership, SLOW_INTERVAL, || login_reconciler.start_steps()) => never,
         never = repeat_as_leader(&leadership, SLOW_INTERVAL, || standby_reconciler.start_steps()) => never,
+        never = leadership.run_in_each_term(|| crate::operations::execute_operations(&controller)) => never,
         never = leadership.run_election(&controller) => never,
         never = probes::run_probes(&controller, &leadership) => never,
         never = repeat_as_leader(&leadership, FAST_INTERVAL, heal_cluster) => never,

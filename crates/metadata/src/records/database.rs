@@ -97,6 +97,7 @@ define_record!(DatabaseNameRecord, "database-names", String, |record| record.nam
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct EndpointRecord {
     pub name: String,
+    /// The branch whose server accepts `version`. During a pending transfer, clients do not reach it yet.
     pub branch: BranchId,
     pub is_read_only: bool,
     /// Increases with every change of `branch`.
@@ -123,6 +124,11 @@ define_record!(EndpointRecord, "endpoints", (DatabaseId, String), |endpoint| (
 ));
 
 impl EndpointRecord {
+    /// Returns the branch that the endpoint points to for users. It changes only when a move completes.
+    pub fn get_settled_branch(&self) -> BranchId {
+        self.get_pending_transfer().map_or(self.branch, |transfer| transfer.source)
+    }
+
     pub fn get_pending_transfer(&self) -> Option<&PendingTransfer> {
         if let Some(Transfer::Pending(transfer)) = &self.transfer { Some(transfer) } else { None }
     }

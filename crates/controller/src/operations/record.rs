@@ -1,0 +1,55 @@
+//! An operation's record, and the order in which operations run.
+
+use std::collections::HashSet;
+use std::sync::Arc;
+
+use branchline_metadata::{Versioned, define_record};
+use branchline_types::{BranchId, DatabaseId, Result, Timestamp};
+use serde::{Deserialize, Serialize};
+
+use crate::api::{RestoreBranch, SetEndpoint, SwapCompute};
+
+pub type Outcome = Result<serde_json::Value>;
+
+/// It is not rewritten until it gets its outcome, so its revision is its position in the queue.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct OperationRecord {
+    pub database: DatabaseId,
+    pub request_id: String,
+    /// The time of the submission, and then of the outcome.
+    pub changed_at: Timestamp,
+    pub operation: Operation,
+    pub outcome: Option<Outcome>,
+}
+define_record!(OperationRecord, "operations", (DatabaseId, String), |record| (
+    record.database,
+    record.request_id.clone()
+));
+
+/// The names in a route change are resolved when it runs, after the changes that precede it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Operation {
+    Restore { source: String, options: RestoreBranch, is_admin: bool },
+    SetEndpoint { endpoint: String, options: SetEndpoint },
+    Swap { branch: BranchId, options: SwapCompute },
+}
+
+impl Operation {
+    pub fn changes_routes(&self) -> bool {
+        match self {
+            Self::Restore { options, .. } => !options.endpoints.is_empty(),
+            Self::SetEndpoint { .. } => true,
+            Self::Swap { .. } => false,
+        }
+    }
+}
+
+/// Returns the unfinished operations that wait for no other. `records` must be one snapshot, of any age.
+pub fn list_runnable(mut records: Vec<Arc<Versioned<OperationRecord>>>) -> Vec<Arc<Versioned<OperationRecord>>> {
+    records.retain(|record| record.outcome.is_none());
+    records.sort_by_key(|record| record.revision);
+    let mut busy_databases = HashSet::new();
+    records.retain(|record| !record.operation.changes_routes() || busy_databases.insert(record.database));
+    records
+}
