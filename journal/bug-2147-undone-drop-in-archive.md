@@ -21,7 +21,8 @@ contents are in no later record. So a fix must hide the record or write the cont
 |Leave the database invalid on the branch too|It loses the data that the restore was for|
 
 The remaining result is that of stock PostgreSQL at the same point, and it is an error, not a wrong answer: the database refuses
-connections. A base backup of the branch has the database.
+connections. A base backup of the branch has the database, so `restore` asks for one when the first shard has such a removal pending at the fork
+(`restored_state.needs_base_backup`). Nothing reports it after a crash or `branch create`.
 
 **Cost.** One page of WAL in such a start.
 

@@ -203,7 +203,8 @@ def check_archive_has_database_after_restore_just_before_commit_of_its_drop(cont
         f"""SELECT {"end_lsn" if context.should_inject_fault else "start_lsn"}::text
         FROM pg_get_wal_records_info('{start_lsn}', 'FFFFFFFF/0') WHERE resource_manager = 'Database'""",
     )
-    cluster.require_command("restore", "shop", "--at-lsn", lsn, "--route", "writes")
+    state = cluster.require_command("restore", "shop", "--at-lsn", lsn, "--route", "writes")["restored_state"]
+    require_equal("needs_base_backup", state["needs_base_backup"], context.should_inject_fault)
     writes_uri = cluster.get_uri("shop", "writes")
     require_equal("rows through writes", try_query(make_conninfo(writes_uri, dbname="sales"), "TABLE orders"), [(1,)])
     require_condition(wait_for_archive(writes_uri, archive_directory), "archive_command lacks the last segment")

@@ -10,8 +10,9 @@ use crate::api::{CreateBranch, MAIN_BRANCH, Target, WRITES_BRANCH};
 use crate::controller::Controller;
 use crate::records::ReplacedLoginsRecord;
 use crate::request::RequestId;
+use crate::sources::{self, ResolvedSource};
 use crate::tokens::{self, Caller};
-use crate::{computes, names, targets};
+use crate::{computes, names};
 
 pub const MAX_TTL_SECONDS: u64 = 3650 * 86_400;
 /// Keeps a branch record far below etcd's limit on the size of a request.
@@ -52,11 +53,22 @@ pub async fn build_creation(
     let id = BranchId::new(database.id, rand::random());
     let (reservation, source) = tokio::join!(
         reserve_name(controller, database, &options.name, id),
-        names::find_branch(controller, database, options.parent.as_deref().unwrap_or(WRITES_BRANCH))
+        sources::resolve_source(
+            controller,
+            database,
+            options.parent.as_deref().unwrap_or(WRITES_BRANCH),
+            options.target
+        )
     );
     let mut transaction = reservation?;
-    let source = source?;
-    let ancestry = targets::resolve_target(controller, database, &source, options.target).await?;
+    let ResolvedSource { branch: source, ancestry, target, writes } = source?;
+    if let Some(writes) = &writes {
+        transaction = transaction.require_unchanged(writes);
+    }
+    if source.deleted_at.is_some() {
+        // The rewrite conflicts with a purge that has not seen the new descendant.
+        transaction = transaction.put_record(&source.value);
+    }
     if ancestry.len() > MAX_ANCESTOR_COUNT {
         return Err(Error::refused(format!("a branch can have at most {MAX_ANCESTOR_COUNT} ancestors")));
     }
@@ -73,7 +85,7 @@ pub async fn build_creation(
         id,
         name: options.name.clone(),
         parent: Some(source.id),
-        parent_time: Some(match options.target {
+        parent_time: Some(match target {
             Target::Time(time) => time,
             _ => fork.position.commit_time,
         }),

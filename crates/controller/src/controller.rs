@@ -6,6 +6,7 @@ use std::time::Duration;
 use branchline_log::LogClient;
 use branchline_metadata::records::{
     BranchRecord, ComputeRecord, ComputeStatusRecord, DatabaseRecord, EndpointRecord, NodeRecord, ShardMapRecord,
+    WritesPeriodRecord,
 };
 use branchline_metadata::{BackupProgress, Metadata, TableCache};
 use branchline_node::NodeContext;
@@ -38,6 +39,7 @@ pub struct Controller {
     pub databases: TableCache<DatabaseRecord>,
     pub branches: TableCache<BranchRecord>,
     pub endpoints: TableCache<EndpointRecord>,
+    pub writes_periods: TableCache<WritesPeriodRecord>,
     pub computes: TableCache<ComputeRecord>,
     pub compute_statuses: TableCache<ComputeStatusRecord>,
     pub shard_maps: TableCache<ShardMapRecord>,
@@ -61,6 +63,7 @@ impl Controller {
             databases: metadata.watch_table().await?,
             branches: metadata.watch_table().await?,
             endpoints: metadata.watch_table().await?,
+            writes_periods: metadata.watch_table().await?,
             computes: metadata.watch_table().await?,
             compute_statuses: metadata.watch_table().await?,
             shard_maps: metadata.watch_table().await?,

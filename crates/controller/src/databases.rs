@@ -161,7 +161,6 @@ impl PendingDatabase {
             version: 1,
             unfenced_branches: Vec::new(),
             read_only_branches: Vec::new(),
-            departure_times: Default::default(),
             last_move_version: 0,
             commit_deadline: None,
             transfer: None,
@@ -267,6 +266,7 @@ pub fn build_deletion(database: DatabaseId, now: Timestamp) -> Transaction {
         .delete_records::<HorizonAdvanceRecord>(&database)
         .delete_records::<BranchNameRecord>(&database)
         .delete_records::<EndpointRecord>(&database)
+        .delete_records::<WritesPeriodRecord>(&database)
         .delete_records::<ShardMapRecord>(&database)
         .delete_records::<ArchivingRecord>(&database)
         .delete_records::<SlotPinRecord>(&database)

@@ -31,7 +31,7 @@ use crate::preconditions::{Preconditions, retry_while_fenced};
 use crate::records::ReplacedLoginsRecord;
 use crate::request::RequestId;
 use crate::route_fence::{AGENT_TIMEOUT, MAX_COMMIT_TIMEOUT, fence_previous_branches, wait_for_transfer_steps};
-use crate::{computes, history, names};
+use crate::{computes, history, names, writes_history};
 
 const GATEWAY_TIMEOUT: Duration = Duration::from_secs(1);
 /// Reads stay on the previous branch for at most this long while gateways open backends on the next one.
@@ -42,7 +42,7 @@ const COUNT_TIMEOUT: Duration = Duration::from_secs(10);
 /// How long after its commit deadline requests wait for a move.
 const TRANSFER_TIMEOUT: Duration = Duration::from_secs(30);
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
-const TRANSFER_STEP: &str = "outcome";
+const TRANSFER_STEP: &str = "completion";
 
 pub async fn find_endpoint(
     controller: &Controller,
@@ -192,12 +192,14 @@ async fn leave_lost_branch(
         (endpoint.branch, endpoint.version) = (target.id, current.version + 1);
         endpoint.last_move_version = endpoint.version;
         endpoint.unfenced_branches.retain(|branch| *branch != target.id);
+        let mut transaction = Transaction::new();
         if !endpoint.is_read_only {
+            transaction = writes_history::build_period_end(controller, &current).await?;
             endpoint.read_only_branches.retain(|branch| *branch != target.id);
             endpoint.read_only_branches.push(source.id);
         }
         // If the WAL returns, only servers that have read the new route may run.
-        let transaction = Transaction::new()
+        let transaction = transaction
             .require_unchanged(&current)
             .require_unchanged(&target)
             .require_unchanged(&source_log)
@@ -265,7 +267,6 @@ async fn build_route_change(
         let timeout = options.timeout_millis.map_or(DEFAULT_COMMIT_TIMEOUT, Duration::from_millis);
         endpoint.transfer = Some(Transfer::Pending(transfer));
         endpoint.read_only_branches.push(endpoint.branch);
-        endpoint.departure_times.insert(endpoint.branch, controller.clock.get_time());
         endpoint.read_only_branches.retain(|read_only| *read_only != branch.id);
         endpoint.commit_deadline = Some(controller.clock.get_time() + timeout.min(MAX_COMMIT_TIMEOUT));
     }
@@ -340,8 +341,11 @@ pub async fn complete_route_change(controller: &Controller, endpoint: &Versioned
     let mut current = endpoint.clone();
     if let Some(transfer) = endpoint.get_pending_transfer() {
         let outcome = run_transfer(controller, endpoint, transfer, &fence_result).await?;
+        let is_reverted = matches!(outcome, Some(Transfer::Reverted(_)));
+        let close_period =
+            async { if is_reverted { Ok(()) } else { writes_history::close_last_period(controller, endpoint).await } };
         // Otherwise the loss of etcd could return the endpoint to a branch that lacks the commits that follow.
-        controller.metadata.wait_for_backup().await?;
+        tokio::try_join!(controller.metadata.wait_for_backup(), close_period)?;
         current = end_transfer(controller, endpoint, outcome).await?;
         if current.version != endpoint.version {
             return Box::pin(complete_route_change(controller, &current)).await;
@@ -385,7 +389,10 @@ async fn run_transfer(
     let build_transaction = || async {
         let outcome =
             endpoint_transfer::complete_transfer(controller, transfer, endpoint, fence_result, &preconditions);
-        Ok((Transaction::new(), outcome.await?))
+        match tokio::join!(outcome, writes_history::build_period_end(controller, endpoint)) {
+            (Ok(outcome @ Some(Transfer::Reverted(_))), _) => Ok((Transaction::new(), outcome)),
+            (outcome, period_end) => Ok((period_end?, outcome?)),
+        }
     };
     let outcome = id.commit_once(controller, TRANSFER_STEP, build_transaction).await?;
     if !matches!(outcome, Some(Transfer::Reverted(_))) {

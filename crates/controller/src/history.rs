@@ -1,6 +1,7 @@
 //! Lists a branch's notable transactions. It needs the log and the first shard, but not the branch's server.
 
 use std::collections::HashMap;
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use branchline_log::{CommitLocation, MAX_CLOCK_SKEW};
@@ -9,7 +10,7 @@ use branchline_rpc::Call;
 use branchline_rpc::calls::history::{
     BatchRun, CommitRate, CountCommits, HistoryPage, ListRunCommits, LoggedXid, NotableCommit, SearchHistory, WidenXids,
 };
-use branchline_types::{BranchId, DatabaseId, Error, ErrorKind, ForkPoint, Lsn, Result, TableChange};
+use branchline_types::{BranchId, DatabaseId, Error, ErrorKind, Lsn, Result, TableChange, Timestamp};
 
 use crate::api::{CommitRateChart, History, HistoryChange, HistoryEntry, HistoryQuery, HistoryRun};
 use crate::controller::{Controller, retry_until_timeout};
@@ -19,12 +20,12 @@ const DEFAULT_LIMIT: usize = 50;
 pub const MAX_LIMIT: usize = 1000;
 const SEARCH_TIMEOUT: Duration = Duration::from_secs(30);
 
-pub async fn search_history(
-    controller: &Controller,
+/// Returns the greatest number of entries, and the restorable commit times that `query` selects.
+pub fn validate_query(
     database: &DatabaseRecord,
-    branch: &BranchRecord,
-    query: HistoryQuery,
-) -> Result<History> {
+    query: &HistoryQuery,
+    now: Timestamp,
+) -> Result<(usize, RangeInclusive<Timestamp>)> {
     let max_count = query.limit.unwrap_or(DEFAULT_LIMIT);
     if !(1..=MAX_LIMIT).contains(&max_count) {
         return Err(Error::invalid_input(format!("limit={max_count} is not between 1 and {MAX_LIMIT}")));
@@ -32,16 +33,27 @@ pub async fn search_history(
     if let Some((since, until)) = query.since.zip(query.until).filter(|(since, until)| since > until) {
         return Err(Error::invalid_input(format!("since={since} is after until={until}")));
     }
-    let now = controller.clock.get_time();
     let oldest_time = targets::get_oldest_restorable_time(database, now);
     let latest_time = now + MAX_CLOCK_SKEW;
     let commit_times = query.since.map_or(oldest_time, |since| since.clamp(oldest_time, latest_time.max(oldest_time)))
         ..=query.until.map_or(latest_time, |until| until.min(latest_time));
-    let logged_xid = query.xid.map(|xid| xid as u32);
     let has_filter = query.since.is_some() || query.until.is_some() || query.table.is_some() || query.xid.is_some();
     if query.run.is_some() && (has_filter || query.limit.is_some()) {
         return Err(Error::invalid_input("run cannot be combined with another parameter"));
     }
+    Ok((max_count, commit_times))
+}
+
+pub async fn search_history(
+    controller: &Controller,
+    database: &DatabaseRecord,
+    branch: &BranchRecord,
+    query: HistoryQuery,
+) -> Result<History> {
+    let now = controller.clock.get_time();
+    let (max_count, commit_times) = validate_query(database, &query, now)?;
+    let oldest_time = targets::get_oldest_restorable_time(database, now);
+    let logged_xid = query.xid.map(|xid| xid as u32);
     let search =
         SearchHistory { branch: branch.id, commit_times, oldest_time, table: query.table, xid: logged_xid, max_count };
     let read_rate = async || {
@@ -78,11 +90,15 @@ pub async fn search_history(
         let summary_search = SearchHistory { commit_times, ..search.clone() };
         let page = call_first_shard(controller, database.id, &summary_search).await?;
         match merge_entries(page.commits, page.runs).pop() {
-            Some((commit, run)) => {
-                transactions.push(convert_commit(NotableCommit { commit_time: end.commit_time, ..commit }, run, xid))
-            }
+            Some((commit, run)) => transactions.push(convert_commit(
+                branch,
+                NotableCommit { commit_time: end.commit_time, ..commit },
+                run,
+                xid,
+            )),
             None if search.table.is_some() => {}
             None => transactions.push(HistoryEntry {
+                branch: branch.name.clone(),
                 commit_time: end.commit_time,
                 xid,
                 lsn: end.lsn,
@@ -108,7 +124,7 @@ async fn list_run_entries(
     let mut commits = Vec::new();
     if let Some(CommitLocation { end, .. }) = targets::find_commit(controller, database, branch, xid).await? {
         let commit_times = end.commit_time - MAX_CLOCK_SKEW..=end.commit_time;
-        let fork = find_fork_after(branch, end.lsn).map(|fork| (fork.branch, fork.position.lsn));
+        let fork = branch.find_fork_after(end.lsn).map(|fork| (fork.branch, fork.position.lsn));
         let call = ListRunCommits { branch: branch.id, xid: xid as u32, commit_times, fork };
         commits = call_first_shard(controller, database.id, &call).await?;
     }
@@ -124,7 +140,7 @@ async fn convert_entries(
     entries: Vec<(NotableCommit, Option<HistoryRun>)>,
 ) -> Result<Vec<HistoryEntry>> {
     let xids = widen_xids(controller, entries.iter().map(|(commit, _)| locate_xid(branch, commit)).collect()).await?;
-    Ok(std::iter::zip(entries, xids).map(|((commit, run), xid)| convert_commit(commit, run, xid)).collect())
+    Ok(std::iter::zip(entries, xids).map(|((commit, run), xid)| convert_commit(branch, commit, run, xid)).collect())
 }
 
 /// Returns the commits and the runs' first commits, newest first.
@@ -138,14 +154,8 @@ fn merge_entries(commits: Vec<NotableCommit>, runs: Vec<BatchRun>) -> Vec<(Notab
     entries
 }
 
-/// Returns `None` if the record that ends at `lsn` is in the branch's own log.
-fn find_fork_after(branch: &BranchRecord, lsn: Lsn) -> Option<&ForkPoint> {
-    branch.ancestry.iter().rfind(|fork| lsn <= fork.position.lsn)
-}
-
 fn locate_xid(branch: &BranchRecord, commit: &NotableCommit) -> LoggedXid {
-    let fork = find_fork_after(branch, commit.lsn);
-    LoggedXid { branch: fork.map_or(branch.id, |fork| fork.branch), lsn: commit.lsn, xid: commit.xid }
+    LoggedXid { branch: branch.find_log(commit.lsn), lsn: commit.lsn, xid: commit.xid }
 }
 
 /// Returns the 64-bit form of each of `xids`, which belong to one database.
@@ -196,6 +206,7 @@ pub async fn call_first_shard<C: Call>(controller: &Controller, database: Databa
 }
 
 fn convert_commit(
+    branch: &BranchRecord,
     NotableCommit { commit_time, lsn, summary, .. }: NotableCommit,
     run: Option<HistoryRun>,
     xid: u64,
@@ -205,6 +216,7 @@ fn convert_commit(
         HistoryChange { action, table, row_count: row_count.filter(|_| previous_value.is_none()), previous_value }
     };
     HistoryEntry {
+        branch: branch.name.clone(),
         commit_time,
         xid,
         lsn,

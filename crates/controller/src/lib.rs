@@ -5,9 +5,9 @@
 //! `operations` and runs the background reconcilers. Leadership only avoids duplicate work; safety never depends on it.
 //! No commit or read passes through a controller.
 //!
-//! A restore shows how the modules fit together: `targets` resolves the time to a log position, `branches` records the
-//! branch and its pin in one transaction, `computes` assigns a server and waits for it, and `endpoints` moves the route
-//! and fences the old one.
+//! A restore shows how the modules fit together: `sources` selects the branch, `targets` resolves the time to a log
+//! position, `branches` records the new branch and its pin in one transaction, `computes` assigns a server and waits for
+//! it, and `endpoints` moves the route and fences the old one.
 
 mod access_rules;
 pub mod api;
@@ -30,6 +30,7 @@ mod operations;
 mod passwords;
 mod placement;
 mod preconditions;
+mod production_history;
 mod reconcile;
 mod records;
 mod request;
@@ -38,6 +39,7 @@ mod restore;
 mod route_fence;
 mod server_logs;
 mod shard_handover;
+mod sources;
 mod splits;
 mod standbys;
 mod storage_size;
@@ -48,6 +50,7 @@ mod time_barrier;
 mod tokens;
 mod uris;
 mod views;
+mod writes_history;
 
 use std::num::NonZeroU64;
 use std::path::PathBuf;

@@ -5,18 +5,23 @@ use std::time::Duration;
 use branchline_metadata::Transaction;
 use branchline_metadata::records::{BranchRecord, DatabaseRecord};
 use branchline_rpc::calls::endpoint_state::RollBackPrepared;
-use branchline_rpc::calls::history::{FindPreparedXid, LoggedXid};
+use branchline_rpc::calls::history::{DescribeFork, FindPreparedXid, LoggedXid};
 use branchline_types::{BranchId, Error, ErrorKind, Result};
+use futures::FutureExt;
 use futures::future::try_join_all;
 
-use crate::api::{CreateBranch, DivergedCommits, RecoverBranch, RestoreBranch, SetEndpoint, Target, WRITES_BRANCH};
+use crate::api::{
+    CreateBranch, DivergedCommits, RecoverBranch, RestoreBranch, RestoredState, SetEndpoint, Target, WRITES_BRANCH,
+};
 use crate::controller::Controller;
 use crate::endpoint_transfer::{self, LoginPolicy};
 use crate::placement::Priority;
 use crate::request::RequestId;
-use crate::{branches, computes, endpoints, history, names};
+use crate::{branches, computes, endpoints, history, names, sources};
 
 const MAX_WARMING_WAIT: Duration = Duration::from_secs(60);
+/// How long a completed restore waits for its `RestoredState`.
+const DESCRIPTION_TIMEOUT: Duration = Duration::from_secs(3);
 const ROLLBACK_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// By default, correct answers from a cold server are better than wrong ones from a warm server.
@@ -31,7 +36,7 @@ pub async fn restore_branch(
     source_name: &str,
     options: &RestoreBranch,
     is_admin: bool,
-) -> Result<(BranchId, Option<DivergedCommits>)> {
+) -> Result<(BranchId, Option<DivergedCommits>, Option<RestoredState>)> {
     let warming_wait = get_warming_wait(options);
     if warming_wait > MAX_WARMING_WAIT {
         return Err(Error::invalid_input(format!("the warming wait of {warming_wait:?} exceeds {MAX_WARMING_WAIT:?}")));
@@ -63,10 +68,28 @@ pub async fn restore_branch(
         build_started_branch(controller, database, &creation).await
     };
     let branch = request.commit_once(controller, "create", build_transaction).await?;
-    let result = route_to_branch(controller, request, database, branch, options, has_read_only_endpoint).await;
+    let routing =
+        route_to_branch(controller, request, database, branch, options, has_read_only_endpoint).boxed().shared();
+    let description = async {
+        tokio::select! {
+            state = describe_restored_state(controller, branch) => state,
+            () = routing.clone().then(|_| tokio::time::sleep(DESCRIPTION_TIMEOUT)) => {
+                Err(Error::unavailable("the first shard's owner did not answer"))
+            }
+        }
+    };
+    let (result, state) = tokio::join!(routing.clone(), description);
+    let state = state.inspect_err(|error| tracing::warn!(%error, %branch, "cannot describe a restored state")).ok();
     let report_creation =
         |error: Error| error.report_change(format!("created branch {}", names::get_branch_name(controller, branch)));
-    Ok((branch, result.map_err(report_creation)?))
+    Ok((branch, result.map_err(report_creation)?, state))
+}
+
+/// The server's start needs the same shard at the same LSN, so this adds no wait.
+async fn describe_restored_state(controller: &Controller, branch: BranchId) -> Result<RestoredState> {
+    let lsn = controller.metadata.get_required::<BranchRecord>(&branch).await?.ancestry[0].position.lsn;
+    let fork = history::call_first_shard(controller, branch.get_database(), &DescribeFork { branch, lsn }).await?;
+    Ok(RestoredState { last_commit_second: fork.last_commit_second, needs_base_backup: fork.has_undone_file_removal })
 }
 
 async fn is_owned_by_token(controller: &Controller, database: &DatabaseRecord, name: &str) -> Result<bool> {
@@ -143,7 +166,7 @@ pub async fn build_started_branch(
 ) -> Result<(Transaction, BranchId)> {
     let (built, source) = tokio::join!(
         branches::build_creation(controller, database, creation, None),
-        names::find_branch(controller, database, creation.parent.as_deref().unwrap_or(WRITES_BRANCH))
+        sources::find_branch_with_history(controller, database, creation.parent.as_deref().unwrap_or(WRITES_BRANCH))
     );
     let (transaction, branch) = built?;
     let assignment = computes::build_restore_assignment(controller, branch, source?.value)?;

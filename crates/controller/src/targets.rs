@@ -29,28 +29,12 @@ pub async fn resolve_target(
     source: &BranchRecord,
     target: Target,
 ) -> Result<Vec<ForkPoint>> {
-    let result = resolve_retained_target(controller, database, source, target).await;
-    // The caller read `database` when its request began, and the retention may have been raised since.
-    if result.as_ref().is_err_and(|error| error.kind == ErrorKind::Refused)
-        && let Some(current) = controller.metadata.get_record::<DatabaseRecord>(&database.id).await?
-        && current.retention_seconds > database.retention_seconds
-    {
-        return resolve_retained_target(controller, &current, source, target).await;
-    }
-    result
-}
-
-async fn resolve_retained_target(
-    controller: &Controller,
-    database: &DatabaseRecord,
-    source: &BranchRecord,
-    target: Target,
-) -> Result<Vec<ForkPoint>> {
     let now = controller.clock.get_time();
     let history = TargetResolver { controller, source, oldest_time: get_oldest_restorable_time(database, now), now };
     let resolve = || async {
         match target {
             Target::Head => Ok(history.build_ancestry(0, controller.log.get_head(source.id).await?)),
+            Target::Now => history.resolve_retained_time(now).await,
             Target::Time(time) => history.resolve_retained_time(time).await,
             Target::Lsn(lsn) => history.resolve_lsn(lsn).await,
             Target::BeforeXid(xid) => history.resolve_xid(xid).await,

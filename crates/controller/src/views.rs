@@ -124,7 +124,11 @@ pub async fn list_branches(
             protected: branch.is_protected,
             allow_outbound: branch.allows_outbound,
             owner: branch.owner.clone(),
-            endpoints: endpoints.iter().filter(|e| e.get_settled_branch() == branch.id).map(|e| e.name.clone()).collect(),
+            endpoints: endpoints
+                .iter()
+                .filter(|e| e.get_settled_branch() == branch.id)
+                .map(|e| e.name.clone())
+                .collect(),
             compute: running_computes.get(&branch.id).map(|(compute, backpressure)| api::Compute {
                 node: compute.node.to_string(),
                 pid: compute.pid,
@@ -144,6 +148,7 @@ pub async fn list_branches(
             swap_progress: replacements.get(&branch.id).map(|replacement| replacement.progress.clone()),
             swap: None,
             left_behind: None,
+            restored_state: None,
         });
     }
     Ok(views)

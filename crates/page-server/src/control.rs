@@ -25,6 +25,7 @@ pub fn build_routes(attachments: Arc<Attachments>) -> Router {
     let cluster_secret = attachments.node.context.cluster_secret.clone();
     RpcRouter::new(attachments)
         .add_handler(crate::history::count_commits)
+        .add_handler(crate::history::describe_fork)
         .add_handler(crate::history::find_prepared_xid)
         .add_handler(crate::history::list_sequence_rewinds)
         .add_handler(crate::history::has_unfinished_prepared)

@@ -16,7 +16,7 @@ pub enum BranchCommand {
     Create {
         #[arg(value_name = "DATABASE/NAME", value_parser = parse_qualified_branch)]
         name: BranchName,
-        /// Parent branch [default: the branch that the endpoint writes points to]
+        /// Parent branch [default: the branch that had the endpoint writes at the target]
         #[arg(long, value_name = "BRANCH")]
         from: Option<String>,
         #[command(flatten)]
@@ -62,8 +62,8 @@ pub enum BranchCommand {
 #[group(id = "target", multiple = false)]
 pub struct TargetArguments {
     /// Include exactly the transactions that committed at or before this time, such as '90s ago'
-    #[arg(long, value_name = "TIME", value_parser = parse_time)]
-    at: Option<Timestamp>,
+    #[arg(long, value_name = "TIME", value_parser = parse_time_target)]
+    at: Option<Target>,
     /// Include exactly the WAL records that end at or before this position, such as 0/1A2B3C8
     #[arg(long, value_name = "LSN")]
     at_lsn: Option<Lsn>,
@@ -73,15 +73,32 @@ pub struct TargetArguments {
 }
 
 impl TargetArguments {
-    pub fn get_target(&self) -> Target {
-        let target = self.at.map(Target::Time).or(self.at_lsn.map(Target::Lsn));
-        target.or(self.before_xid.map(Target::BeforeXid)).unwrap_or_default()
+    pub fn get_target(&self, source: &BranchName) -> Target {
+        match self.at.or(self.at_lsn.map(Target::Lsn)).or(self.before_xid.map(Target::BeforeXid)) {
+            // With a database's name alone, a time from before a pending move would select that move's source.
+            Some(Target::Now) if !source.is_database_alone() => Target::Time(Timestamp::now()),
+            target => target.unwrap_or_default(),
+        }
     }
+}
+
+fn parse_time_target(text: &str) -> Result<Target> {
+    if text.eq_ignore_ascii_case("now") { Ok(Target::Now) } else { parse_time(text).map(Target::Time) }
+}
+
+/// Like `format_target`, with the time that `now` meant for `branch`.
+pub fn format_resolved_target(target: Target, branch: &Branch) -> String {
+    format_target(if let (Target::Now, Some(time)) = (target, branch.parent_time) {
+        Target::Time(time)
+    } else {
+        target
+    })
 }
 
 pub fn format_target(target: Target) -> String {
     match target {
         Target::Head => "at its latest commit".to_owned(),
+        Target::Now => "at the current time".to_owned(),
         Target::Time(time) => format!("at {time}"),
         Target::Lsn(lsn) => format!("at LSN {lsn}"),
         Target::BeforeXid(xid) => format!("before the commit of XID {xid}"),
@@ -107,11 +124,11 @@ impl BranchCommand {
             Self::Create { name, from, target, ttl, cache_size, allow_outbound } => {
                 let parent = parse_branch_of(&name.database, from.as_ref().unwrap_or(&name.database))?;
                 let parent = BranchName { database: name.database.clone(), branch: parent };
-                let target = target.get_target();
+                let target = target.get_target(&parent);
                 let origin = format!("{name} from {parent} {}", format_target(target));
                 let request = CreateBranch {
-                    name: name.branch,
-                    parent: Some(parent.branch),
+                    name: name.branch.clone(),
+                    parent: Some(parent.branch.clone()),
                     target,
                     ttl_seconds: ttl,
                     cache_bytes: cache_size,
@@ -120,7 +137,13 @@ impl BranchCommand {
                 let path = ["databases", &name.database, "branches"];
                 let branch =
                     show_spinner(format!("Creating {origin}"), client.send_body(Method::POST, &path, &request)).await?;
-                output.print_result(&branch, |branch| format!("Created {origin}.\n\n{}", format_branch(branch)))
+                output.print_result(&branch, |branch| {
+                    format!(
+                        "Created {name} from {parent} {}.\n\n{}",
+                        format_resolved_target(target, branch),
+                        format_branch(branch)
+                    )
+                })
             }
             Self::List { database } => {
                 let branches: Vec<Branch> = client.get_resource(&["databases", &database, "branches"]).await?;

@@ -91,7 +91,11 @@ impl EndpointCommand {
                 let format_row = |endpoint: &Endpoint| {
                     let access = if endpoint.read_only { "read-only" } else { "read-write" };
                     let pending_move = endpoint.pending_branch.as_ref().map(|name| format!(" (moving to {name})"));
-                    [endpoint.name.clone(), endpoint.branch.clone() + &pending_move.unwrap_or_default(), access.to_owned()]
+                    [
+                        endpoint.name.clone(),
+                        endpoint.branch.clone() + &pending_move.unwrap_or_default(),
+                        access.to_owned(),
+                    ]
                 };
                 let header = ["ENDPOINT", "BRANCH", "ACCESS"];
                 session

@@ -61,7 +61,11 @@ fn format_history(branch: &BranchName, history: &History) -> String {
         sections.push("No transaction matches.".to_owned());
     } else {
         let header = ["COMMIT TIME", "XID", "DATABASE", "ROLE", "APPLICATION", "ACTION", "TABLE", "ROWS"];
-        sections.push(format_table(header, history.transactions.iter().flat_map(format_rows)));
+        let groups: Vec<_> = history.transactions.chunk_by(|first, second| first.branch == second.branch).collect();
+        for entries in &groups {
+            let title = (groups.len() > 1).then(|| format!("On {}/{}:\n", branch.database, entries[0].branch));
+            sections.push(title.unwrap_or_default() + &format_table(header, entries.iter().flat_map(format_rows)));
+        }
     }
     sections.extend(
         history.continue_until.map(|time| format!("There are older transactions. Continue with --until {time}")),
@@ -70,9 +74,13 @@ fn format_history(branch: &BranchName, history: &History) -> String {
         format!("The list can lack batches that committed until {time}. Check the data, or restore with --at TIME.")
     }));
     sections.extend(format_chart(&history.commit_rate));
-    if !history.transactions.is_empty() {
+    if let Some(first) = history.transactions.first() {
+        // Another branch can have used the same XID.
+        let has_one_branch = history.transactions.iter().all(|entry| entry.branch == first.branch);
         sections.push(format!(
-            "To restore the state before one: branchline restore {branch} --before-xid XID --route reads"
+            "To restore the state before one: branchline restore {}/{} --before-xid XID --route reads",
+            branch.database,
+            if has_one_branch { &first.branch } else { "BRANCH" }
         ));
     }
     sections.join("\n\n")

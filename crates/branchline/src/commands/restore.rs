@@ -2,12 +2,12 @@
 
 use std::time::{Duration, Instant};
 
-use branchline_controller::api::{Branch, RestoreBranch};
+use branchline_controller::api::{Branch, RestoreBranch, RestoredState};
 use branchline_types::Result;
 use reqwest::Method;
 
 use super::Session;
-use super::branch::{TargetArguments, format_branch, format_target};
+use super::branch::{TargetArguments, format_branch, format_resolved_target, format_target};
 use super::endpoint::{TransferArguments, describe_diverged_commits};
 use crate::output::show_spinner;
 use crate::values::{BranchName, parse_duration, parse_name, strip_database};
@@ -15,7 +15,7 @@ use crate::values::{BranchName, parse_duration, parse_name, strip_database};
 #[derive(clap::Args)]
 #[command(mut_group("target", |group| group.required(true)))]
 pub struct RestoreArguments {
-    /// Branch whose history holds the target; it is left unchanged
+    /// Branch whose history holds the target, or DATABASE for the one that had writes then; it is left unchanged
     branch: BranchName,
     #[command(flatten)]
     target: TargetArguments,
@@ -34,6 +34,19 @@ pub struct RestoreArguments {
     max_warming_wait: Option<Duration>,
 }
 
+/// Returns sentences on new lines.
+fn format_restored_state(state: &RestoredState) -> String {
+    let mut text = match state.last_commit_second {
+        Some(second) => format!("\nIts last commit is from {}.", second.to_string().replace(".000000", "")),
+        None => "\nIt has no commit since the database's creation.".to_owned(),
+    };
+    if state.needs_base_backup {
+        text += "\nWarning: the branch undoes a DROP DATABASE whose removal of files is in the WAL. Once writes points to \
+                 it, take a new base backup, and rebuild physical replicas: earlier ones cannot recover that database.";
+    }
+    text
+}
+
 impl RestoreArguments {
     pub async fn run_command(self, session: &Session) -> Result<()> {
         let client = session.location.create_api_client()?;
@@ -41,7 +54,7 @@ impl RestoreArguments {
         let max_warming_wait_millis = self.max_warming_wait.map(|wait| wait.as_millis() as u64);
         let TransferArguments { restore_logins, force } = self.transfer;
         let request = RestoreBranch {
-            target: self.target.get_target(),
+            target: self.target.get_target(&self.branch),
             name,
             endpoints: self.route,
             max_warming_wait_millis,
@@ -56,8 +69,11 @@ impl RestoreArguments {
         let left_behind = describe_diverged_commits(&client, &branch.database, &branch.left_behind).await;
         session.output.print_result(&branch, |branch| {
             format!(
-                "Restored {origin} in {:.2} s.{left_behind}\n\n{}",
+                "Restored {} {} in {:.2} s.{}{left_behind}\n\n{}",
+                self.branch,
+                format_resolved_target(request.target, branch),
                 start_time.elapsed().as_secs_f64(),
+                branch.restored_state.as_ref().map(format_restored_state).unwrap_or_default(),
                 format_branch(branch)
             )
         })

@@ -3,6 +3,8 @@
 use std::cell::Cell;
 use std::collections::HashSet;
 
+use branchline_metadata::records::{BranchRecord, UNDO_WINDOW, WritesPeriodRecord};
+use branchline_types::Timestamp;
 use futures::future::join_all;
 use tokio_postgres::Client;
 
@@ -194,4 +196,31 @@ async fn backward_setval_is_undone_whatever_its_transaction_role_or_sequence() {
     open_transaction.batch_execute("BEGIN; SELECT setval('unfinished', 1)").await.unwrap();
     cluster.run_json(&["endpoint", "set", "shop", "writes", "--branch=past", "--timeout=100ms"]).await;
     assert_eq!(cluster.run_sql("shop", next_values).await, "501|501|501|501|501|501|1|900");
+}
+
+#[tokio::test]
+async fn deleted_production_branch_stays_restorable_after_its_undelete_window() {
+    let cluster = start_shop("CREATE TABLE orders (id int)").await;
+    cluster.run_json(&["branch", "create", "shop/unused"]).await;
+    cluster.run_json(&MOVE_WRITES).await;
+    cluster.run_sql("shop", "INSERT INTO orders VALUES (7)").await;
+    let time = Timestamp::now();
+    cluster.run_json(&["endpoint", "set", "shop", "writes", "--branch=main"]).await;
+    for branch in ["shop/past", "shop/unused"] {
+        cluster.run_json(&["branch", "delete", branch]).await;
+    }
+    let metadata = cluster.open_metadata();
+    for branch in metadata.list_records::<BranchRecord>(&()).await.unwrap() {
+        let deleted_at = branch.deleted_at.map(|time| time - 2 * UNDO_WINDOW);
+        metadata.put_record(&BranchRecord { deleted_at, ..branch.value }).await.unwrap();
+    }
+    cluster.run_json(&["gc", "shop"]).await;
+    assert_eq!(metadata.list_records::<BranchRecord>(&()).await.unwrap().len(), 2);
+    cluster.expect_failure(REFUSED, &["branch", "undelete", "shop/past"]).await;
+    cluster.run_json(&["restore", "shop", "--at", &time.to_string(), "--name=again"]).await;
+    assert_eq!(cluster.run_sql("shop/again", "TABLE orders").await, "7");
+
+    cluster.run_json(&["database", "update", "shop", "--retention=1s", "--discard-history"]).await;
+    let has_one_period = async || metadata.list_records::<WritesPeriodRecord>(&()).await.unwrap().len() == 1;
+    wait_until("only the last period stays", has_one_period).await;
 }

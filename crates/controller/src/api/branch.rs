@@ -13,6 +13,8 @@ pub enum Target {
     /// Includes every commit that was acknowledged before the request.
     #[default]
     Head,
+    /// The time at which the request takes effect, after any move of `writes` that it waits for.
+    Now,
     /// Includes exactly the transactions whose commit time is at or before this time.
     #[schema(value_type = String)]
     Time(Timestamp),
@@ -28,7 +30,7 @@ pub enum Target {
 #[serde(deny_unknown_fields)]
 pub struct CreateBranch {
     pub name: String,
-    /// Defaults to the branch that the endpoint `writes` points to.
+    /// Defaults to [`WRITES_BRANCH`](super::WRITES_BRANCH).
     pub parent: Option<String>,
     #[serde(default)]
     pub target: Target,
@@ -107,6 +109,20 @@ pub struct Branch {
     /// Only in the response to a restore that moved a read-write endpoint.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub left_behind: Option<super::DivergedCommits>,
+    /// Only in the response to a restore, if the page servers answered in time.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub restored_state: Option<RestoredState>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct RestoredState {
+    /// The start of the second in which the last included transaction committed. Null if none has since the database's
+    /// creation.
+    #[schema(value_type = Option<String>, format = DateTime)]
+    pub last_commit_second: Option<Timestamp>,
+    /// The branch keeps a PostgreSQL database whose files its WAL has removed. Stock recovery of this branch has that
+    /// database only from a later base backup.
+    pub needs_base_backup: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]

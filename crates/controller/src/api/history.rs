@@ -41,6 +41,9 @@ pub struct History {
 /// `database`, `role` and `application_name` are null for a transaction that is not notable.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct HistoryEntry {
+    /// The searched branch whose history has the transaction.
+    #[serde(default)]
+    pub branch: String,
     #[schema(value_type = String, format = DateTime)]
     pub commit_time: Timestamp,
     /// 64 bits wide, as `pg_current_xact_id()` prints it.

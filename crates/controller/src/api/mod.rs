@@ -27,7 +27,8 @@ use utoipa::ToSchema;
 pub const IDEMPOTENCY_KEY_HEADER: &str = "idempotency-key";
 /// The name of a new database's only branch.
 pub const MAIN_BRANCH: &str = "main";
-/// Wherever a request names an existing branch, this means the branch that the endpoint `writes` points to.
+/// Wherever a request names an existing branch, this means the branch that the endpoint `writes` points to. With a
+/// past time or an XID, it means the branch that had `writes` then.
 pub const WRITES_BRANCH: &str = "+writes";
 
 #[derive(Debug, Serialize, Deserialize, ToSchema)]

@@ -299,6 +299,7 @@ impl<'a> SequenceTransfer<'a> {
     /// Adds the branches that `endpoint` left before its current one.
     pub async fn add_earlier_sources(&mut self, endpoint: &EndpointRecord) -> Result<()> {
         let target = names::get_live_branch(self.controller, self.target).await?;
+        let history = crate::writes_history::WritesHistory::load(self.controller, endpoint).await?;
         let branches = &endpoint.read_only_branches;
         let get_index = |branch| branches.iter().chain([&endpoint.branch]).position(|other| *other == branch);
         // The production branch from which the target descends, and the time of that fork.
@@ -310,8 +311,8 @@ impl<'a> SequenceTransfer<'a> {
         for (index, &branch) in branches.iter().enumerate().rev().filter(|(_, branch)| **branch != target.id) {
             // The origin has received the positions of the branches before it, and may have corrected them since.
             let is_inherited = origin.is_some_and(|(origin_index, fork_time)| {
-                let times = endpoint.departure_times.get(&branch).zip(fork_time);
-                index < origin_index && times.is_none_or(|(departure_time, fork_time)| *departure_time <= fork_time)
+                let times = history.get_departure_time(branch).zip(fork_time);
+                index < origin_index && times.is_none_or(|(departure_time, fork_time)| departure_time <= fork_time)
             });
             if !is_inherited && self.marks.target.iterate_sequences().next().is_some() {
                 let result = self.add_earlier_source(branch).await;

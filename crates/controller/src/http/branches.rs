@@ -5,7 +5,6 @@ use std::sync::Arc;
 use axum::extract::{Path, State};
 use axum::{Extension, Json};
 use branchline_gateway::RouteName;
-use branchline_types::Error;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
@@ -134,10 +133,10 @@ async fn restore_branch(
 ) -> ApiResult<Branch> {
     let database = find_database(&controller, &database).await?;
     let operation = Operation::Restore { source: branch, options, is_admin: caller.get_limited_token().is_none() };
-    let (branch, left_behind) = run_operation(&controller, &request, database.id, operation).await?;
+    let (branch, left_behind, restored_state) = run_operation(&controller, &request, database.id, operation).await?;
     Ok(Json(redact_branch(
         &caller,
-        Branch { left_behind, ..views::build_branch(&controller, &database, branch).await? },
+        Branch { left_behind, restored_state, ..views::build_branch(&controller, &database, branch).await? },
     )))
 }
 
@@ -164,7 +163,8 @@ async fn get_swap_progress(
     Path((database, branch)): Path<(String, String)>,
 ) -> ApiResult<Option<String>> {
     let database = find_database(&controller, &database).await?;
-    let compute = controller.computes.get_record(&find_branch_without_waiting(&controller, &database, &branch).await?.id);
+    let compute =
+        controller.computes.get_record(&find_branch_without_waiting(&controller, &database, &branch).await?.id);
     Ok(Json(compute.and_then(|compute| Some(compute.get_replacement()?.progress.clone()))))
 }
 

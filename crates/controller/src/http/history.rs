@@ -8,10 +8,10 @@ use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
 use super::{ApiResult, QueryString, Shared};
-use crate::api::{History, HistoryQuery, ServerLog, ServerLogQuery};
+use crate::api::{History, HistoryQuery, ServerLog, ServerLogQuery, WRITES_BRANCH};
 use crate::controller::Controller;
 use crate::names::{find_branch_without_waiting, find_database};
-use crate::{history, server_logs};
+use crate::{history, production_history, server_logs, sources};
 
 pub fn build_routes() -> OpenApiRouter<Arc<Controller>> {
     OpenApiRouter::new().routes(routes!(search_history)).routes(routes!(read_server_log))
@@ -27,7 +27,10 @@ async fn search_history(
     QueryString(query): QueryString<HistoryQuery>,
 ) -> ApiResult<History> {
     let database = find_database(&controller, &database).await?;
-    let branch = find_branch_without_waiting(&controller, &database, &branch).await?;
+    if branch == WRITES_BRANCH {
+        return Ok(Json(production_history::search_history(&controller, &database, query).await?));
+    }
+    let branch = sources::find_branch_with_history(&controller, &database, &branch).await?;
     Ok(Json(history::search_history(&controller, &database, &branch, query).await?))
 }
 

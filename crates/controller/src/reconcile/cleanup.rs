@@ -29,6 +29,11 @@ fn get_step(database: &DatabaseRecord) -> Duration {
     (Duration::from_secs(database.retention_seconds) / STEPS_PER_RETENTION).min(MAX_STEP)
 }
 
+/// Cleanup keeps the state at every time from the result onwards.
+pub(super) fn get_oldest_kept_time(database: &DatabaseRecord, now: Timestamp) -> Timestamp {
+    now - database.get_cleanup_retention(now) - get_step(database) - MAX_CLOCK_SKEW
+}
+
 pub struct CleanupReconciler {
     controller: Arc<Controller>,
     steps: StepRunner<DatabaseId>,
@@ -67,7 +72,7 @@ pub(super) async fn advance_horizons(
     now: Timestamp,
     min_bytes: u64,
 ) -> Result<()> {
-    let time = now - database.get_cleanup_retention(now) - get_step(database) - MAX_CLOCK_SKEW;
+    let time = get_oldest_kept_time(database, now);
     let horizons = controller.metadata.list_records::<HorizonRecord>(&database.id).await?;
     let horizons: HashMap<_, _> = horizons.iter().map(|horizon| (horizon.branch, horizon.value.clone())).collect();
     let logs = controller.metadata.list_records::<LogRecord>(&database.id).await?;

@@ -4,15 +4,19 @@ use std::collections::HashSet;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use branchline_metadata::records::{BranchRecord, ComputeStatusRecord, DatabaseRecord, EndpointRecord, SlotPinRecord};
+use branchline_metadata::records::{
+    BranchRecord, ComputeStatusRecord, DatabaseRecord, EndpointRecord, SlotPinRecord, WritesPeriodRecord,
+};
 use branchline_metadata::{Record, RecordKey, Transaction, Versioned};
 use branchline_types::{BranchId, DatabaseId, Error, Lsn, Result, ResultExt, Timestamp};
 use futures::{StreamExt, TryStreamExt};
 
 use super::StepRunner;
+use super::cleanup::get_oldest_kept_time;
 use crate::controller::Controller;
+use crate::endpoints::WRITES_ENDPOINT;
 use crate::records::{CreationRecord, PurgeRecord, RequestRecord};
-use crate::{branches, database_deletion, databases, operations, swap};
+use crate::{branches, database_deletion, databases, operations, swap, writes_history};
 
 /// A retry of an API request must arrive within this time.
 const REQUEST_LIFETIME: Duration = Duration::from_secs(86_400);
@@ -47,7 +51,8 @@ impl ExpiryReconciler {
 
     pub fn start_steps(&mut self) {
         self.swap_expiries.start_step((), |controller| async move { swap::clean_up_swaps(&controller).await });
-        self.operation_expiries.start_step((), |controller| async move { operations::delete_finished_operations(&controller).await });
+        self.operation_expiries
+            .start_step((), |controller| async move { operations::delete_finished_operations(&controller).await });
         let Ok(now) = self.controller.get_cleanup_time() else { return };
         for database in self.controller.databases.list_records(&()) {
             if let Some(expiry) = database_deletion::build_expiry(&self.controller, &database, now) {
@@ -60,7 +65,15 @@ impl ExpiryReconciler {
             let endpoints = self.controller.endpoints.list_records(&database.id);
             let is_routed = |branch: &BranchRecord| endpoints.iter().any(|endpoint| endpoint.branch == branch.id);
             let has_expired = branches.iter().any(|branch| is_expired(branch, now) && !is_routed(branch));
-            if has_expired || !list_purgeable(&database, branches.iter().map(|branch| &branch.value), now).is_empty() {
+            let branches = branches.iter().map(|branch| &branch.value);
+            let period_records = self.controller.writes_periods.list_records(&database.id);
+            let periods: Vec<_> = period_records.iter().map(|period| &period.value).collect();
+            let writes = endpoints.iter().find(|endpoint| endpoint.name == WRITES_ENDPOINT);
+            let oldest_time = get_oldest_kept_time(&database, now);
+            let has_expired_period = writes.is_some_and(|writes| {
+                !writes_history::list_expired_periods(&periods, writes, branches.clone(), oldest_time).is_empty()
+            });
+            if has_expired || has_expired_period || !list_purgeable(&database, branches, &periods, now).is_empty() {
                 self.branch_expiries.start_step(database.id, |controller| async move {
                     expire_branches(&controller, database.id, now).await
                 });
@@ -84,16 +97,21 @@ fn is_expired(branch: &BranchRecord, now: Timestamp) -> bool {
     branch.deleted_at.is_none() && !branch.is_protected && branch.expires_at.is_some_and(|expires_at| expires_at <= now)
 }
 
-/// `branches` is one snapshot of all of the database's branches. A deleted branch without descendants in it cannot gain
-/// one, because a new branch copies its ancestry from a source that is not deleted.
+/// `branches` is one snapshot of all of the database's branches. A deleted branch without descendants in it gains one
+/// only as a new branch's source, which rewrites its record.
 fn list_purgeable<'a>(
     database: &DatabaseRecord,
     branches: impl Iterator<Item = &'a BranchRecord> + Clone,
+    periods: &[&WritesPeriodRecord],
     now: Timestamp,
 ) -> HashSet<BranchId> {
+    let retained_branches = writes_history::list_retained_branches(periods, get_oldest_kept_time(database, now));
+    let is_past_retention =
+        |branch: &&BranchRecord| !retained_branches.contains(&branch.id) || branch.has_lost_history();
     let is_past_undelete =
         |branch: &&BranchRecord| branches::get_undelete_deadline(database, branch).is_some_and(|end| end < now);
-    let mut purgeable: HashSet<_> = branches.clone().filter(is_past_undelete).map(|branch| branch.id).collect();
+    let mut purgeable: HashSet<_> =
+        branches.clone().filter(is_past_undelete).filter(is_past_retention).map(|branch| branch.id).collect();
     // The nearest ancestor's own record protects the older ones.
     for fork in branches.filter_map(|branch| branch.ancestry.first()) {
         purgeable.remove(&fork.branch);
@@ -112,13 +130,16 @@ async fn release_slot_pin(controller: &Controller, transaction: Transaction, bra
     Ok(transaction.put_record(&SlotPinRecord { branch, lsn: Lsn::MAX, logical_slots }))
 }
 
-/// Deletes the branches whose TTL has expired, and purges the deleted ones that nothing needs.
+/// Deletes the branches whose TTL has expired, and purges the deleted ones and the periods that nothing needs.
 pub async fn expire_branches(controller: &Controller, database: DatabaseId, now: Timestamp) -> Result<()> {
     let metadata = &controller.metadata;
     loop {
         let Some(database) = metadata.get_record::<DatabaseRecord>(&database).await? else { return Ok(()) };
         let branches = metadata.list_records::<BranchRecord>(&database.id).await?;
-        let purgeable = list_purgeable(&database, branches.iter().map(|branch| &branch.value), now);
+        // A branch's last period precedes its deletion, so the periods are read second.
+        let period_records = metadata.list_records::<WritesPeriodRecord>(&database.id).await?;
+        let periods: Vec<_> = period_records.iter().map(|period| &period.value).collect();
+        let purgeable = list_purgeable(&database, branches.iter().map(|branch| &branch.value), &periods, now);
         for branch in &branches {
             if purgeable.contains(&branch.id) {
                 let purge = PurgeRecord::new(database.id, branch.id.get_object_prefix(), now);
@@ -136,9 +157,27 @@ pub async fn expire_branches(controller: &Controller, database: DatabaseId, now:
         }
         // Purging a branch can release its parent.
         if purgeable.is_empty() {
-            return Ok(());
+            return expire_periods(controller, &database, &branches, &periods, now).await;
         }
     }
+}
+
+async fn expire_periods(
+    controller: &Controller,
+    database: &Versioned<DatabaseRecord>,
+    branches: &[Versioned<BranchRecord>],
+    periods: &[&WritesPeriodRecord],
+    now: Timestamp,
+) -> Result<()> {
+    let key = (database.id, WRITES_ENDPOINT.to_owned());
+    let Some(writes) = controller.metadata.get_record::<EndpointRecord>(&key).await? else { return Ok(()) };
+    let branches = branches.iter().map(|branch| &branch.value);
+    for number in writes_history::list_expired_periods(periods, &writes, branches, get_oldest_kept_time(database, now))
+    {
+        let deletion = Transaction::new().delete_record::<WritesPeriodRecord>(&(database.id, number));
+        controller.metadata.commit_transaction(deletion.require_unchanged(database)).await?;
+    }
+    Ok(())
 }
 
 async fn sweep_prefix(controller: &Controller, purge: &PurgeRecord, now: Timestamp) -> Result<()> {

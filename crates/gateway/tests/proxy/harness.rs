@@ -196,7 +196,6 @@ impl Setup {
             version: 1,
             unfenced_branches: Vec::new(),
             read_only_branches: Vec::new(),
-            departure_times: Default::default(),
             last_move_version: 0,
             commit_deadline: None,
             transfer: None,

@@ -6,7 +6,7 @@
 use branchline_metadata::records::*;
 use branchline_metadata::{Transaction, Versioned};
 use branchline_postgres_format::SegmentSize;
-use branchline_types::{BranchId, Error, LogPosition, Lsn, Result, ResultExt, Timestamp};
+use branchline_types::{BranchId, Error, LogPosition, Lsn, Result, ResultExt};
 
 use super::evidence::find_later_commit;
 use super::missed_epochs::RecoveryMode;
@@ -227,7 +227,8 @@ impl LogClient {
             let is_lost =
                 descendant.ancestry.iter().any(|fork| fork.branch == log.branch && fork.position.lsn > end_lsn);
             if is_lost && descendant.deleted_at.is_some() {
-                let expired = BranchRecord { deleted_at: Some(Timestamp(0)), ..descendant.value.clone() };
+                let expired =
+                    BranchRecord { deleted_at: Some(BranchRecord::LOST_HISTORY_TIME), ..descendant.value.clone() };
                 let transaction = Transaction::new().require_unchanged(log).require_unchanged(&descendant);
                 if metadata.commit_transaction(transaction.put_record(&expired)).await?.is_none() {
                     return Ok(false);

@@ -8,6 +8,7 @@ mod runner;
 mod steps;
 #[cfg(test)]
 mod tests;
+mod writes_periods;
 
 use branchline_types::{Error, Result};
 use semver::Version;

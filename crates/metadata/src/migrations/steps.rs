@@ -7,6 +7,7 @@ use semver::Version;
 use serde::Deserialize;
 use serde_json::{Value, json};
 
+use super::writes_periods::convert_departure_times;
 use super::{Conversion, Migration};
 use crate::KEY_ROOT;
 use crate::records::ClusterRecord;
@@ -17,6 +18,7 @@ pub(super) static MIGRATIONS: &[Migration] = &[
     Migration { release: RELEASE_0_2, table: "cluster", convert_record: exclude_unnumbered_releases },
     Migration { release: RELEASE_0_2, table: "computes", convert_record: build_server_list },
     Migration { release: RELEASE_0_2, table: "compute-statuses", convert_record: remove_standby_pid },
+    Migration { release: RELEASE_0_2, table: "endpoints", convert_record: convert_departure_times },
 ];
 
 /// Returns `None` for an absent or null field.

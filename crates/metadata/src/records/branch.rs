@@ -10,8 +10,9 @@ use crate::define_record;
 
 const TEST_BRANCH_CACHE_BYTES: u64 = 256 << 20;
 
-/// Written by controllers. It outlives the branch's deletion for as long as a descendant exists. Once it is absent,
-/// nodes discard their local state of the branch, and controllers delete its objects.
+/// Written by controllers. It outlives the branch's deletion for as long as a descendant exists, or the retention
+/// includes a time at which it had `writes`. Once it is absent, nodes discard their local state of the branch, and
+/// controllers delete its objects.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct BranchRecord {
     pub id: BranchId,
@@ -48,6 +49,23 @@ pub fn get_default_cache_bytes(database: &DatabaseRecord, is_test_branch: bool) 
 }
 
 impl BranchRecord {
+    /// The `deleted_at` of a deleted branch that forks from WAL which a forced recovery has discarded.
+    pub const LOST_HISTORY_TIME: Timestamp = Timestamp(0);
+
+    pub fn has_lost_history(&self) -> bool {
+        self.deleted_at == Some(Self::LOST_HISTORY_TIME)
+    }
+
+    /// Returns `None` if the record that ends at `lsn` is in the branch's own log.
+    pub fn find_fork_after(&self, lsn: Lsn) -> Option<&ForkPoint> {
+        self.ancestry.iter().rfind(|fork| lsn <= fork.position.lsn)
+    }
+
+    /// Returns the branch or the ancestor whose own log has the record that ends at `lsn`.
+    pub fn find_log(&self, lsn: Lsn) -> BranchId {
+        self.find_fork_after(lsn).map_or(self.id, |fork| fork.branch)
+    }
+
     pub fn get_superuser_password(&self, database: &DatabaseRecord) -> Secret {
         let suffix = self.password_suffix.as_ref().map_or("", |suffix| suffix.expose_value());
         Secret::new(format!("{}{suffix}", database.superuser_password.expose_value()))

@@ -109,9 +109,6 @@ pub struct EndpointRecord {
     pub unfenced_branches: Vec<BranchId>,
     /// Previous targets of a read-write endpoint. They refuse every client's writes until the endpoint returns.
     pub read_only_branches: Vec<BranchId>,
-    /// When the endpoint last left each of `read_only_branches`. Earlier releases did not record it.
-    #[serde(default)]
-    pub departure_times: BTreeMap<BranchId, Timestamp>,
     /// Until this time, transactions that were open on `unfenced_branches` can still commit there.
     pub commit_deadline: Option<Timestamp>,
     /// `None` once the latest move has carried over the logins and sequences, and for a read-only endpoint.

@@ -13,6 +13,7 @@ mod period;
 mod replication;
 mod shard;
 mod token;
+mod writes_period;
 
 pub use branch::*;
 pub use cluster::*;
@@ -27,3 +28,4 @@ pub use period::*;
 pub use replication::*;
 pub use shard::*;
 pub use token::*;
+pub use writes_period::*;

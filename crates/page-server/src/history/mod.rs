@@ -23,6 +23,7 @@
 //! | 11 | The same | That batch's `RunMembership`. Earlier releases stored none |
 //! | 12 | As for relation 1 | The LSN that starts that commit's run. Earlier releases stored none |
 
+mod forks;
 mod members;
 mod recorder;
 mod rewinds;
@@ -33,6 +34,7 @@ mod xids;
 
 use branchline_page_store::{Branch, ReadClass, ValueKind, WriteBatch};
 use branchline_types::{BranchId, Error, Key, KeyKind, Lsn, Result, Timestamp};
+pub use forks::describe_fork;
 pub use recorder::HistoryRecorder;
 pub use rewinds::{has_unfinished_prepared, list_sequence_rewinds};
 pub use search::{count_commits, list_run_commits, search_history};

@@ -184,7 +184,6 @@ fn replica_forgets_its_wal_when_the_owner_takes_a_new_generation() {
         version: 1,
         unfenced_branches: Vec::new(),
         read_only_branches: Vec::new(),
-        departure_times: Default::default(),
         last_move_version: 0,
         commit_deadline: None,
         transfer: None,

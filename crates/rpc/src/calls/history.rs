@@ -16,6 +16,22 @@ pub struct CountCommits {
 }
 define_call!(CountCommits => u64);
 
+/// Describes the state with which `branch` starts at its fork point `lsn`.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct DescribeFork {
+    pub branch: BranchId,
+    pub lsn: Lsn,
+}
+define_call!(DescribeFork => ForkDescription);
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct ForkDescription {
+    /// The commit time of the last transaction of a client, rounded down.
+    pub last_commit_second: Option<Timestamp>,
+    /// A `DROP DATABASE` has logged the removal of the files, but has not committed.
+    pub has_undone_file_removal: bool,
+}
+
 /// Returns the positions that the branch's sequences have lost after `shared_end`, or through a transaction that was open there.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct ListSequenceRewinds {

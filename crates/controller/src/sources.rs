@@ -1,0 +1,220 @@
+//! Decides which branch's history a name means, together with a target.
+//!
+//! A database's name alone means the history of production. A time selects the branch that had `writes` then. Branches
+//! reuse XIDs and LSNs, so one of those must mean the same on all branches that have had `writes` within the retention.
+
+use std::collections::HashSet;
+
+use branchline_metadata::Versioned;
+use branchline_metadata::records::{BranchRecord, DatabaseRecord, EndpointRecord};
+use branchline_types::{BranchId, Error, ErrorKind, ForkPoint, Lsn, Result, ResultExt, Timestamp};
+use futures::{StreamExt, TryStreamExt, stream};
+
+use crate::api::{Target, WRITES_BRANCH};
+use crate::controller::Controller;
+use crate::endpoints::{WRITES_ENDPOINT, find_endpoint, wait_for_settled_writes};
+use crate::writes_history::WritesHistory;
+use crate::{names, targets};
+
+pub const MAX_CONCURRENT_BRANCHES: usize = 16;
+
+pub struct ResolvedSource {
+    /// It can be deleted, if it has had `writes`.
+    pub branch: Versioned<BranchRecord>,
+    /// The ancestry of a new branch at the target.
+    pub ancestry: Vec<ForkPoint>,
+    /// The requested target, with the time in place of [`Target::Now`].
+    pub target: Target,
+    /// For a database's name alone: the result holds while this record is unchanged.
+    pub writes: Option<Versioned<EndpointRecord>>,
+}
+
+pub async fn resolve_source(
+    controller: &Controller,
+    database: &DatabaseRecord,
+    name: &str,
+    target: Target,
+) -> Result<ResolvedSource> {
+    let result = resolve_retained_source(controller, database, name, target).await;
+    // The caller read `database` when its request began, and the retention may have been raised since.
+    if result.as_ref().is_err_and(|error| error.kind == ErrorKind::Refused)
+        && let Some(current) = controller.metadata.get_record::<DatabaseRecord>(&database.id).await?
+        && current.retention_seconds > database.retention_seconds
+    {
+        return resolve_retained_source(controller, &current, name, target).await;
+    }
+    result
+}
+
+async fn resolve_retained_source(
+    controller: &Controller,
+    database: &DatabaseRecord,
+    name: &str,
+    target: Target,
+) -> Result<ResolvedSource> {
+    let is_present = matches!(target, Target::Head | Target::Now);
+    let writes = match name {
+        WRITES_BRANCH => Some(wait_for_settled_writes(controller, database).await?),
+        _ => None,
+    };
+    let branch = match &writes {
+        None if is_present => names::find_branch(controller, database, name).await?,
+        None => find_branch_with_history(controller, database, name).await?,
+        Some(writes) => {
+            let production = Production::load(controller, database, writes);
+            match target {
+                Target::Head | Target::Now => names::get_live_branch(controller, writes.branch).await?,
+                Target::Time(time) => production.await?.find_branch_at(time).await?,
+                Target::Lsn(lsn) => production.await?.find_branch_with_lsn(lsn).await?,
+                Target::BeforeXid(xid) => production.await?.find_branch_with_commit(xid).await?,
+            }
+        }
+    };
+    let target = if let Target::Now = target { Target::Time(controller.clock.get_time()) } else { target };
+    let ancestry = targets::resolve_target(controller, database, &branch, target).await?;
+    Ok(ResolvedSource { branch, ancestry, target, writes })
+}
+
+/// Like [`names::find_branch`], but a name that is not in use also means the one deleted branch of `writes` that had it.
+pub async fn find_branch_with_history(
+    controller: &Controller,
+    database: &DatabaseRecord,
+    name: &str,
+) -> Result<Versioned<BranchRecord>> {
+    let error = match names::find_branch(controller, database, name).await {
+        Err(error) if error.kind == ErrorKind::NotFound => error,
+        result => return result,
+    };
+    let production = Production::load_without_waiting(controller, database).await?;
+    let mut branches =
+        production.load_branches(&production.history.list_branches_since(production.oldest_time)).await?;
+    branches.retain(|branch| branch.name == name);
+    if let Ok([branch]) = <[_; 1]>::try_from(branches) { Ok(branch) } else { Err(error) }
+}
+
+/// The branches that have had `writes`.
+pub struct Production<'a> {
+    controller: &'a Controller,
+    database: &'a DatabaseRecord,
+    pub history: WritesHistory,
+    oldest_time: Timestamp,
+}
+
+impl<'a> Production<'a> {
+    async fn load(controller: &'a Controller, database: &'a DatabaseRecord, writes: &EndpointRecord) -> Result<Self> {
+        let history = WritesHistory::load(controller, writes).await?;
+        let oldest_time = targets::get_oldest_restorable_time(database, controller.clock.get_time());
+        Ok(Self { controller, database, history, oldest_time })
+    }
+
+    /// During a pending move, the current branch is still its source.
+    pub async fn load_without_waiting(controller: &'a Controller, database: &'a DatabaseRecord) -> Result<Self> {
+        Self::load(controller, database, &find_endpoint(controller, database, WRITES_ENDPOINT).await?.value).await
+    }
+
+    /// Omits the branches whose history no longer exists.
+    pub async fn load_branches(&self, ids: &[BranchId]) -> Result<Vec<Versioned<BranchRecord>>> {
+        let load_branch = |id| async move { self.controller.metadata.get_record::<BranchRecord>(&id).await };
+        let records: Vec<_> =
+            stream::iter(ids.to_vec()).map(load_branch).buffered(MAX_CONCURRENT_BRANCHES).try_collect().await?;
+        Ok(records.into_iter().flatten().filter(|branch| !branch.has_lost_history()).collect())
+    }
+
+    /// Refuses `subject` if the history of one of the branches no longer exists.
+    async fn load_candidates(&self, ids: &[BranchId], subject: &str) -> Result<Vec<Versioned<BranchRecord>>> {
+        let branches = self.load_branches(ids).await?;
+        if branches.len() == ids.len() && !ids.is_empty() {
+            return Ok(branches);
+        }
+        let problem = format!("{subject} can belong to an earlier branch of writes whose history no longer exists");
+        Err(self.build_refusal(problem, branches.iter().map(|branch| self.describe_branch(branch))))
+    }
+
+    fn describe_branch(&self, branch: &BranchRecord) -> String {
+        format!("{}/{}{}", self.database.name, branch.name, if branch.deleted_at.is_some() { " (deleted)" } else { "" })
+    }
+
+    fn build_refusal(&self, problem: String, candidates: impl Iterator<Item = String>) -> Error {
+        let candidates: String = candidates.map(|candidate| format!("\n  {candidate}")).collect();
+        Error::refused(format!("{problem}; name a branch instead of {}{candidates}", self.database.name))
+    }
+
+    pub async fn find_branch_at(&self, time: Timestamp) -> Result<Versioned<BranchRecord>> {
+        if time < self.oldest_time {
+            // Every branch refuses that time.
+            return names::get_live_branch(self.controller, self.history.get_current_branch()).await;
+        }
+        let mut branches = self.load_candidates(&self.history.list_branches(&(time..=time)), &time.to_string()).await?;
+        if branches.iter().any(|branch| branch.created_at <= time) {
+            branches.retain(|branch| branch.created_at <= time);
+        }
+        if branches.len() == 1 {
+            return Ok(branches.remove(0));
+        }
+        let problem = format!("the release that ran at {time} did not record which branch had writes then");
+        Err(self.build_refusal(problem, branches.iter().map(|branch| self.describe_branch(branch))))
+    }
+
+    /// Returns the current branch if no branch has the commit of the 64-bit `xid`.
+    pub async fn find_branch_with_commit(&self, xid: u64) -> Result<Versioned<BranchRecord>> {
+        let ids = self.history.list_branches_since(self.oldest_time);
+        let mut branches = self.load_candidates(&ids, &format!("XID {xid}")).await?;
+        if branches.len() == 1 {
+            return Ok(branches.remove(0));
+        }
+        let search_branch = |branch: Versioned<BranchRecord>| async move {
+            let result = targets::find_commit(self.controller, self.database, &branch, xid).await;
+            (result.add_context(|| self.describe_branch(&branch)), branch)
+        };
+        let mut results = stream::iter(branches.clone()).map(search_branch).buffered(MAX_CONCURRENT_BRANCHES);
+        let (mut commits, mut refusal) = (Vec::new(), None);
+        while let Some((result, branch)) = results.next().await {
+            match result {
+                // That branch has only XIDs with the same low 32 bits.
+                Err(error) if error.kind == ErrorKind::Refused => refusal = refusal.or(Some(error)),
+                result => commits.extend(result?.map(|commit| (branch, commit.end))),
+            }
+        }
+        // Of the branches that share a commit, the one that had `writes` at its time stays.
+        commits.sort_by_key(|(branch, end)| {
+            !self.history.list_branches(&(end.commit_time..=end.commit_time)).contains(&branch.id)
+        });
+        let mut positions = HashSet::new();
+        commits.retain(|(branch, end)| positions.insert((branch.find_log(end.lsn), end.lsn)));
+        match commits.len() {
+            0 => refusal.map_or(Ok(branches.remove(0)), Err),
+            1 => Ok(commits.remove(0).0),
+            _ => Err(self.build_refusal(
+                format!("different transactions have committed with XID {xid} on the branches that have had writes"),
+                commits
+                    .iter()
+                    .map(|(branch, end)| format!("{}: commit at {}", self.describe_branch(branch), end.commit_time)),
+            )),
+        }
+    }
+
+    /// Returns the current branch, unless an earlier one has other WAL at `lsn`. The current branch is a candidate even
+    /// if its log is shorter, because its server reports LSNs that it has not flushed.
+    async fn find_branch_with_lsn(&self, lsn: Lsn) -> Result<Versioned<BranchRecord>> {
+        let ids = self.history.list_branches_since(self.oldest_time);
+        let branches = self.load_candidates(&ids, &format!("LSN {lsn}")).await?;
+        let current = branches[0].clone();
+        let (equal_branches, other_branches): (Vec<_>, Vec<_>) =
+            branches.into_iter().partition(|branch| branch.find_log(lsn) == current.find_log(lsn));
+        let describe_candidate = |branch: Versioned<BranchRecord>| async move {
+            match targets::resolve_target(self.controller, self.database, &branch, Target::Lsn(lsn)).await {
+                Err(error) if error.kind == ErrorKind::Refused => Ok(None),
+                result => result.map(|_| Some(self.describe_branch(&branch))),
+            }
+        };
+        let candidates = stream::iter(other_branches).map(describe_candidate).buffered(MAX_CONCURRENT_BRANCHES);
+        let candidates: Vec<_> = candidates.try_collect().await?;
+        if candidates.iter().all(Option::is_none) {
+            return Ok(current);
+        }
+        Err(self.build_refusal(
+            format!("LSN {lsn} is not the same position on all branches that have had writes"),
+            equal_branches.iter().map(|branch| self.describe_branch(branch)).chain(candidates.into_iter().flatten()),
+        ))
+    }
+}

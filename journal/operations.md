@@ -1,0 +1,53 @@
+# Operations as records that the leader executes
+
+## Problem
+
+The controller that received a restore, an endpoint move or a swap also executed it.
+
+- Two concurrent `restore --route reads --route writes` both succeeded, and left the endpoints on different branches in 3 of 11 rounds.
+  Each endpoint's compare-and-swap was correct, but nothing ordered the commands as wholes.
+- The work continued after a crash only if the command was still there to retry.
+- A database's name meant the endpoint record's branch, which is the target as soon as a move is pending. `psql shop` then issued an ID
+  that production had issued too. If the move was refused, its acknowledged row was absent from production, `branch create` had forked
+  the wrong branch, and `restore --route reads` served 0 of 100 rows.
+
+## What a database's name means during a move
+
+|Option|Result|
+|---|---|
+|The source|Tried and reverted. A restore forked the source, waited for the move, and then undid it. Three tests hung, two of them because they polled `branch show` for the target|
+|The source, but a restore waits first|Tried, and rejected because it "delays `reads`". That was wrong: `reads` already waited for the logins, 25.1 s beside a move with `--timeout 20s`|
+|Commands that change state or print a URI wait; the others report the source|Chosen. `endpoint list` has the target in `pending_branch`|
+
+The stored `branch` still names the target during a move, because servers and gateways read it together with the route version.
+`get_settled_branch` is what users see.
+
+`--at now` was the client's time. With [the history of `writes`](writes-history.md) that time selects the source of the move for which the
+restore waits, and so would undo that move again. With a database's name, the controller therefore reads the clock after the wait.
+
+## Ordering
+
+|Option|Verdict|
+|---|---|
+|A lock with a lease, held by the request's controller|A crash blocks the database until the lease ends, and a paused holder needs fencing anyway|
+|One transaction for all endpoints of a restore|`reads` would wait for the open transactions of `writes`|
+|Forward requests to the leader, which has a mutex|The order and the work are lost with the leader|
+|A record for each request, ordered by its etcd revision|Chosen|
+
+**Invariant:** a route change commits a step only while its record is the database's oldest without an outcome. An executor starts it
+after seeing every predecessor's outcome, and `commit_once` requires the record's revision. So a deposed leader can at worst repeat the
+current operation, whose steps act once. No claim is written, which saves an etcd write before each restore.
+
+An operation makes one attempt. After `Unavailable` the command submits it again, at the end of the queue, so a failing move never blocks the
+forced one that repairs it. Another change can then run between a restore's two endpoints; the retry detects that and fails.
+
+An operation older than 5 minutes neither starts nor resumes. Otherwise a controller that returns after hours, or a restored
+metadata backup, would move production long after the operator saw the command fail.
+
+A term ends only when etcd names another leader. Ending it with the 2 s lease would interrupt a swap in each short outage of etcd.
+
+## Cost
+
+MEASUREMENTS
+
+**Tests.** `endpoints/operations`, and the cases of `endpoints/moves` that run commands during a move.
