@@ -9,6 +9,7 @@ use crate::access::get_login_names;
 use crate::cluster::Cluster;
 use crate::directory::{Route, Target};
 use crate::local::calls::{FinishAuthentication, StartAuthentication};
+use crate::login::run_while_connected;
 use crate::peer::Peer;
 use crate::protocol::{Fields, Messages, SqlError, SqlResult, authentication, request};
 use crate::route::StartupParameters;
@@ -61,7 +62,7 @@ impl Gateway {
         let compute_deadline = || Instant::now() + self.get_login_timeout();
         let outcome = match &self.upstream {
             Upstream::Cluster(cluster) => {
-                let verifier = self.fetch_verifier(cluster, route, parameters).await?;
+                let verifier = run_while_connected(peer, self.fetch_verifier(cluster, route, parameters)).await?;
                 let mut client = SaslClient { peer, deadline: compute_deadline() };
                 let (mechanism, client_first) = client.offer_mechanisms(binding).await?;
                 let (exchange, server_first) = ServerExchange::start(verifier, binding, &mechanism, &client_first)?;

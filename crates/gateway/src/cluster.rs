@@ -10,9 +10,10 @@ use branchline_metadata::records::{
     EndpointRecord, GatewayTokenRecord, NodeRecord, NodeRole,
 };
 use branchline_metadata::{BackupProgress, Change, Metadata, Record, TableCache};
-use branchline_node::NodeContext;
+use branchline_node::{NodeContext, probe_path};
+use branchline_rpc::calls::ProbeNode;
 use branchline_rpc::calls::controller::EnsureCompute;
-use branchline_rpc::calls::gateway::ServerAddress;
+use branchline_rpc::calls::gateway::{HostPath, ServerAddress};
 use branchline_rpc::{Call, RpcClient};
 use branchline_types::{BranchId, DatabaseId, Error, NodeName, Result, ResultExt, Secret};
 use futures::stream::{self, FuturesUnordered};
@@ -25,6 +26,7 @@ use crate::route::RouteName;
 use crate::upstream::{BranchServers, EndpointState};
 
 const ENSURE_COMPUTE_TIMEOUT: Duration = Duration::from_secs(30);
+const HOST_PROBE_TIMEOUT: Duration = Duration::from_millis(500);
 const BACKUP_TIMEOUT: Duration = Duration::from_secs(30);
 
 pub struct Cluster {
@@ -184,6 +186,19 @@ impl Cluster {
         gateways.retain(|node| node.role == NodeRole::Gateway && node.name != self.own_name);
         let calls = gateways.iter().map(|node| self.rpc.send_call(&node.control_address, call, timeout));
         calls.collect::<FuturesUnordered<_>>().any(async |answer| answer == Ok(true)).await;
+    }
+
+    pub async fn probe_host_path(&self, name: &NodeName) -> Result<HostPath> {
+        let node = self.nodes.get_record(name).ok_or_else(|| Error::not_found(format!("node {name} is unknown")))?;
+        let address = &node.control_address;
+        match probe_path(address).await {
+            None => Err(Error::unavailable(format!("the gateway cannot open a socket for {address}"))),
+            Some(false) => Ok(HostPath::Disconnected),
+            Some(true) => match self.rpc.send_call(address, &ProbeNode, HOST_PROBE_TIMEOUT).await {
+                Ok(_) => Ok(HostPath::Answers),
+                Err(_) => Ok(HostPath::AcceptsConnections),
+            },
+        }
     }
 
     /// Calls the compute agent of the target's server, which a swap promotes before the metadata names it as the primary.

@@ -17,7 +17,7 @@ use crate::upstream::Upstream;
 
 pub const LOOKUP_TIMEOUT: Duration = Duration::from_secs(5);
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Route {
     Branch(BranchId),
     Endpoint((DatabaseId, String)),

@@ -36,6 +36,9 @@ pub struct EarlyBackend {
 impl Gateway {
     pub(crate) fn start_early_backend(&self, route: &Route, parameters: &StartupParameters) -> Option<EarlyBackend> {
         let target = self.directory.find_target(route).ok()??;
+        if self.login_queue.has_waiting_logins(route) {
+            return None;
+        }
         let permit = self.early_backend_permits.0.clone().try_acquire_owned().ok()?;
         let parameters = parameters.clone();
         let connector = self.backend_connector.clone();

@@ -37,6 +37,7 @@ mod hold;
 mod listener;
 mod local;
 mod login;
+mod login_queue;
 mod metrics;
 mod overruns;
 mod peer;
@@ -57,6 +58,7 @@ use std::sync::Arc;
 
 pub use access_rules::AccessRules;
 use branchline_node::{Listeners, NodeContext};
+use branchline_rpc::calls::gateway::ProbeHostPath;
 use branchline_types::{DatabaseId, Error, Result};
 pub use config::Config;
 pub use drain::MAX_EVICTION_DURATION;
@@ -83,6 +85,7 @@ struct Gateway {
     client_count: drain::ClientCount,
     connection_permits: Semaphore,
     early_backend_permits: early_backend::EarlyBackendPermits,
+    login_queue: login_queue::LoginQueue,
     preparation_permits: Semaphore,
     metrics: metrics::Metrics,
 }
@@ -106,6 +109,7 @@ impl Gateway {
             client_count: Default::default(),
             connection_permits: Semaphore::new(config.max_connections as usize),
             early_backend_permits: Default::default(),
+            login_queue: login_queue::LoginQueue::new(config.max_connections as usize),
             preparation_permits: Semaphore::new(MAX_CONCURRENT_PREPARATIONS),
             metrics,
             config,
@@ -137,7 +141,9 @@ pub async fn run_service(context: NodeContext, listeners: Listeners, config: Con
     let gateway = Gateway::create(config, Upstream::Cluster(cluster.clone()), client_certificate, metrics);
     metrics::register_route_metrics(&context, &gateway, cluster.databases.clone());
     let routes = control::build_router(gateway.clone()).into_routes(&context.cluster_secret);
-    let routes = routes.merge(access::build_router(cluster.clone()).into_routes(&context.cluster_secret));
+    let cluster_calls = access::build_router(cluster.clone())
+        .add_handler(|cluster, ProbeHostPath { node }| async move { cluster.probe_host_path(&node).await });
+    let routes = routes.merge(cluster_calls.into_routes(&context.cluster_secret));
     let follow_changes = async {
         let mut changes = cluster.subscribe_changes();
         while let Some(route) = changes.next().await {

@@ -37,6 +37,16 @@ pub fn is_replication(parameters: &StartupParameters) -> bool {
     get_parameter(parameters, "replication").is_some_and(|value| !is_off(value.to_lowercase()))
 }
 
+/// Cancels `step` if `client` disconnects, so that a login that nobody waits for leaves its queue and is not retried.
+pub async fn run_while_connected<T>(client: &mut Peer, step: impl Future<Output = SqlResult<T>>) -> SqlResult<T> {
+    tokio::select! {
+        biased;
+        result = step => result,
+        // A client that has sent a request ahead can close its side and still expect the response.
+        Err(error) = client.receive_bytes(), if !client.has_unaccepted_bytes() => Err(error.into()),
+    }
+}
+
 impl Gateway {
     pub(crate) fn get_login_timeout(&self) -> Duration {
         Duration::from_secs(self.config.login_timeout_seconds.into())
@@ -120,7 +130,8 @@ impl Gateway {
         let role = role.ok_or_else(|| Error::invalid_input("the startup packet names no user"))?;
         let route = self.upstream.resolve_name(&route_name).await?;
         if let Some(cluster) = self.upstream.find_cluster() {
-            self.check_access(cluster, &route, &parameters, client_address.ip(), is_encrypted).await?;
+            let check = self.check_access(cluster, &route, &parameters, client_address.ip(), is_encrypted);
+            run_while_connected(&mut relay.client, check).await?;
         }
 
         let early_backend = self.start_early_backend(&route, &parameters);
@@ -144,7 +155,10 @@ impl Gateway {
         let login = Login { parameters, keys, connector: self.backend_connector.clone() };
         let mut backend = match self.claim_early_backend(early_backend, &route, &login).await {
             Some(result) => result?,
-            None => self.run_with_retries(&route, |target| Backend::open(target, &login)).await?,
+            None => {
+                let open_backend = self.run_with_retries(&route, |target| Backend::open(target, &login));
+                run_while_connected(&mut relay.client, open_backend).await?
+            }
         };
         let application_name = get_parameter(&login.parameters, "application_name").unwrap_or_default();
         let handle = Arc::new(SessionHandle {
@@ -183,7 +197,8 @@ impl Gateway {
         let mut attempts = self.start_attempts(route);
         loop {
             let target = attempts.wait_for_target().await?;
-            match self.run_attempt(route, &target, start_attempt(target.clone())).await {
+            let attempt = self.login_queue.run_step(route, &target.server.address, start_attempt(target.clone()));
+            match self.run_attempt(route, &target, attempt).await {
                 Err(error) if error.is_transient() => attempts.record_failure(error),
                 result => return result,
             }

@@ -9,6 +9,7 @@ mod disk_probe;
 mod health;
 mod metadata_relay;
 mod name_claim;
+mod path_probe;
 mod protocol_check;
 mod sampled_metric;
 
@@ -29,6 +30,7 @@ pub use metadata_relay::add_metadata_relay;
 pub use name_claim::{NameClaim, check_not_replaced};
 use object_store::ObjectStore;
 use parking_lot::Mutex;
+pub use path_probe::probe_path;
 use prometheus_client::registry::Registry;
 pub use protocol_check::check_protocol_versions;
 pub use sampled_metric::{MetricLabels, SampledMetric};

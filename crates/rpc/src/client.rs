@@ -8,10 +8,14 @@ use branchline_wire::{Credential, NodeTls, Scope};
 
 use crate::{Call, IDLE_TIMEOUT};
 
+/// For each node. After a burst of calls, idle connections would otherwise use up that node's limit for all callers.
+const MAX_IDLE_CONNECTIONS: usize = 32;
+
 /// Returns the settings of a client that calls nodes, and trusts no authority but the cluster's.
 pub fn configure_http_client(tls: Option<&NodeTls>) -> reqwest::ClientBuilder {
     // A request must not be sent on a connection that the server is closing.
     let builder = reqwest::Client::builder().no_proxy().pool_idle_timeout(IDLE_TIMEOUT / 2);
+    let builder = builder.pool_max_idle_per_host(MAX_IDLE_CONNECTIONS);
     match tls {
         Some(tls) => builder.tls_backend_preconfigured(tls.get_client_config().as_ref().clone()),
         // An empty set of root certificates avoids loading the system's, which takes tens of milliseconds.

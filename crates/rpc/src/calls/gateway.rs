@@ -240,3 +240,19 @@ impl Display for ConnectionReport {
         )
     }
 }
+
+/// Tests whether the gateway's clients can reach the servers of the compute agent `node`.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct ProbeHostPath {
+    pub node: branchline_types::NodeName,
+}
+define_call!(ProbeHostPath => HostPath);
+
+/// From the worst to the best.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum HostPath {
+    Disconnected,
+    /// The host's kernel accepts a connection, but the agent does not answer in time.
+    AcceptsConnections,
+    Answers,
+}

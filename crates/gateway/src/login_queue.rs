@@ -1,0 +1,194 @@
+//! Bounds the work that logins cause on a compute host, and shares it fairly between routes (journal/gateway-login.md).
+//!
+//! Each step of a login that needs the server or its agent takes a permit of its route, and then one of the host. Both
+//! queues are first in, first out. So at most `MAX_ROUTE_STEPS` steps of one route are ahead of another route's login.
+//! No permit is held while the gateway waits for a client or for a server's start.
+
+use std::collections::HashMap;
+use std::hash::Hash;
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tokio::sync::{Semaphore, SemaphorePermit};
+use tokio::time::timeout;
+
+use crate::directory::Route;
+use crate::protocol::{SqlError, SqlResult, sqlstate};
+
+const MAX_ROUTE_STEPS: usize = 8;
+const MAX_HOST_STEPS: usize = 32;
+/// A longer step waits for a lock, a login trigger or storage, and continues without its permits.
+const MAX_PERMIT_DURATION: Duration = Duration::from_secs(1);
+
+/// Has an entry only for the keys that are in use, with the number of their users.
+struct KeyedQueues<K> {
+    permit_count: usize,
+    queues: Mutex<HashMap<K, (Arc<Semaphore>, usize)>>,
+}
+
+struct QueueEntry<'a, K: Eq + Hash> {
+    owner: &'a KeyedQueues<K>,
+    key: K,
+    permits: Arc<Semaphore>,
+    /// How many entries the queue had before this one.
+    index: usize,
+}
+
+impl<K: Clone + Eq + Hash> KeyedQueues<K> {
+    fn new(permit_count: usize) -> Self {
+        Self { permit_count, queues: Mutex::default() }
+    }
+
+    fn enter_queue(&self, key: K) -> QueueEntry<'_, K> {
+        let mut queues = self.queues.lock();
+        let (permits, entry_count) =
+            queues.entry(key.clone()).or_insert_with(|| (Arc::new(Semaphore::new(self.permit_count)), 0));
+        *entry_count += 1;
+        QueueEntry { owner: self, key, permits: permits.clone(), index: *entry_count - 1 }
+    }
+}
+
+impl<K: Eq + Hash> QueueEntry<'_, K> {
+    async fn acquire_permit(&self) -> SemaphorePermit<'_> {
+        self.permits.acquire().await.expect("the semaphore is never closed")
+    }
+}
+
+impl<K: Eq + Hash> Drop for QueueEntry<'_, K> {
+    fn drop(&mut self) {
+        let mut queues = self.owner.queues.lock();
+        let (_, entry_count) = queues.get_mut(&self.key).expect("a queue exists while it has entries");
+        *entry_count -= 1;
+        if *entry_count == 0 {
+            queues.remove(&self.key);
+        }
+    }
+}
+
+pub struct LoginQueue {
+    routes: KeyedQueues<Route>,
+    hosts: KeyedQueues<String>,
+    max_route_length: usize,
+}
+
+impl LoginQueue {
+    /// The waiting logins of one route can use half of the gateway's `max_connections`.
+    pub fn new(max_connections: usize) -> Self {
+        Self {
+            routes: KeyedQueues::new(MAX_ROUTE_STEPS),
+            hosts: KeyedQueues::new(MAX_HOST_STEPS),
+            max_route_length: MAX_ROUTE_STEPS + max_connections / 2,
+        }
+    }
+
+    pub fn has_waiting_logins(&self, route: &Route) -> bool {
+        self.routes.queues.lock().get(route).is_some_and(|(_, entry_count)| *entry_count > MAX_ROUTE_STEPS)
+    }
+
+    /// Runs `step` in its turn. It uses the server at `server_address` (`HOST:PORT`), or that server's agent.
+    pub async fn run_step<T>(
+        &self,
+        route: &Route,
+        server_address: &str,
+        step: impl Future<Output = SqlResult<T>>,
+    ) -> SqlResult<T> {
+        let mut step = pin!(step);
+        {
+            let route_entry = self.routes.enter_queue(route.clone());
+            if route_entry.index >= self.max_route_length {
+                let message = format!("{} logins to this route are already waiting in the gateway", route_entry.index);
+                return Err(SqlError::create_fatal(sqlstate::TOO_MANY_CONNECTIONS, message));
+            }
+            let _route_permit = route_entry.acquire_permit().await;
+            let host = server_address.rsplit_once(':').map_or(server_address, |(host, _)| host);
+            let host_entry = self.hosts.enter_queue(host.to_owned());
+            let _host_permit = host_entry.acquire_permit().await;
+            if let Ok(result) = timeout(MAX_PERMIT_DURATION, &mut step).await {
+                return result;
+            }
+        }
+        step.await
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::cell::RefCell;
+
+    use branchline_types::{BranchId, DatabaseId};
+    use futures::future::join_all;
+    use rand::rngs::StdRng;
+    use rand::{RngExt, SeedableRng};
+    use tokio::time::{Instant, sleep};
+
+    use super::*;
+
+    const STEP_DURATION: Duration = Duration::from_millis(10);
+
+    fn build_route(index: usize) -> Route {
+        Route::Branch(BranchId::new(DatabaseId(index as _), 1))
+    }
+
+    /// Returns how long the step waited.
+    async fn measure_wait(queue: &LoginQueue, route_index: usize, duration: Duration) -> SqlResult<Duration> {
+        let start_time = Instant::now();
+        let step = async {
+            let wait_duration = start_time.elapsed();
+            sleep(duration).await;
+            Ok(wait_duration)
+        };
+        queue.run_step(&build_route(route_index), "host:1", step).await
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn storms_stay_within_the_limits_and_delay_another_route_by_one_round() {
+        for seed in 0..20 {
+            let mut random = StdRng::seed_from_u64(seed);
+            let queue = &LoginQueue::new(10_000);
+            let route_count = random.random_range(1..20);
+            let running_counts = &RefCell::new(vec![0; route_count]);
+            let log_in = |route_index: usize, client_timeout| async move {
+                let step = async {
+                    running_counts.borrow_mut()[route_index] += 1;
+                    let _guard = CountGuard(running_counts, route_index);
+                    assert!(running_counts.borrow()[route_index] <= MAX_ROUTE_STEPS, "seed={seed}");
+                    assert!(running_counts.borrow().iter().sum::<usize>() <= MAX_HOST_STEPS, "seed={seed}");
+                    sleep(STEP_DURATION).await;
+                    Ok(())
+                };
+                let (route, address) = (build_route(route_index), format!("host:{route_index}"));
+                timeout(client_timeout, queue.run_step(&route, &address, step)).await.ok();
+            };
+            let draw_login =
+                |_| log_in(random.random_range(0..route_count), STEP_DURATION * random.random_range(1..900));
+            let storm = join_all((0..2000).map(draw_login));
+            let neighbor = async {
+                sleep(STEP_DURATION * random.random_range(1..30)).await;
+                measure_wait(queue, route_count, STEP_DURATION).await.unwrap()
+            };
+            let (_, wait_duration) = tokio::join!(storm, neighbor);
+            let round_duration = STEP_DURATION * (route_count * MAX_ROUTE_STEPS).div_ceil(MAX_HOST_STEPS) as u32;
+            assert!(wait_duration <= round_duration, "seed={seed} wait_duration={wait_duration:?}");
+            assert!(queue.routes.queues.lock().is_empty() && queue.hosts.queues.lock().is_empty(), "seed={seed}");
+        }
+    }
+
+    struct CountGuard<'a>(&'a RefCell<Vec<usize>>, usize);
+
+    impl Drop for CountGuard<'_> {
+        fn drop(&mut self) {
+            self.0.borrow_mut()[self.1] -= 1;
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn blocked_steps_give_up_their_permits_and_a_full_queue_refuses() {
+        let queue = LoginQueue::new(4);
+        let waits = join_all((0..11).map(|_| measure_wait(&queue, 0, Duration::from_secs(60)))).await;
+        assert!(waits[..8].iter().all(|wait| wait.as_ref().is_ok_and(Duration::is_zero)));
+        assert!(waits[8..10].iter().all(|wait| wait.as_ref().ok() == Some(&MAX_PERMIT_DURATION)));
+        assert!(waits[10].as_ref().unwrap_err().has_code(sqlstate::TOO_MANY_CONNECTIONS));
+    }
+}
