@@ -17,6 +17,7 @@ use crate::cache_memory::CacheMemory;
 use crate::cluster_client::ClusterClient;
 use crate::compute::Compute;
 use crate::config::Config;
+use crate::cpu_shares::CpuShares;
 use crate::directory::DirectoryAllocator;
 use crate::hot_set::WarmingService;
 use crate::installation::Installations;
@@ -69,12 +70,14 @@ impl Agent {
         retry_while_unavailable(|| delete_previous_statuses(&context)).await?;
         let cluster = Arc::new(ClusterClient::connect(context.clone()).await?);
         let metrics = Metrics::register(&mut context.metrics.lock());
+        let core_count = std::thread::available_parallelism()?.get();
         let servers = ServerFactory {
             cluster: cluster.clone(),
             installations,
             cache_memory: CacheMemory::new(config.cache_memory_megabytes),
             server_logs: ServerLogs::default(),
-            start_queue: StartQueue::new(std::thread::available_parallelism()?.get()),
+            start_queue: StartQueue::new(core_count),
+            cpu_shares: CpuShares::start(core_count)?,
             warming: WarmingService::new(context.clone(), cluster.records.endpoints.clone(), &metrics),
             unlogged_stagings: StagingRegistry::default(),
             local_versions: VersionRegistry::new(cluster.clone(), directories.clone()),

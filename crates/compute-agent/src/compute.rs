@@ -6,6 +6,7 @@ use branchline_rpc::calls::agent::{PrimaryState, ProbePrimary, PromoteStandby, S
 use branchline_types::{BranchId, ComputeId, Error, Lsn, Result};
 use tokio::sync::{Mutex, mpsc, oneshot, watch};
 
+use crate::hung_processes::run_unless_hung;
 use crate::primary::Primary;
 use crate::role::{Assignment, Role, RoleEvent};
 
@@ -99,8 +100,9 @@ impl Compute {
                 Role::Replaced { .. } | Role::Stopped | Role::Superseded => PrimaryState::Unresponsive,
             };
         };
-        match tokio::time::timeout(ProbePrimary::POSTMASTER_TIMEOUT, primary.server.admin.probe_postmaster()).await {
-            Ok(Ok(())) => PrimaryState::Serving,
+        let probe = primary.server.admin.probe_postmaster();
+        match run_unless_hung(primary.server.postmaster.get_pid(), ProbePrimary::POSTMASTER_TIMEOUT, probe).await {
+            Some(Ok(())) => PrimaryState::Serving,
             _ => PrimaryState::Unresponsive,
         }
     }

@@ -11,7 +11,8 @@ use rustix::process::{Pid, PidfdFlags, Signal, pidfd_open, pidfd_send_signal};
 use tokio::time::timeout;
 
 use crate::directory::ServerDirectory;
-use crate::postmaster::{Postmaster, list_child_pids};
+use crate::postmaster::Postmaster;
+use crate::processes::list_child_pids;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
 /// A consumer that has not received all WAL by then continues from its slot on the next server.

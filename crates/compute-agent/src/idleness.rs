@@ -8,7 +8,7 @@ use branchline_rpc::calls::agent::StopIdleCompute;
 use branchline_types::{Result, Timestamp};
 use tokio::time::{sleep, timeout};
 
-use crate::postmaster::list_child_pids;
+use crate::processes::list_child_pids;
 use crate::server::Server;
 use crate::status::StatusPublisher;
 

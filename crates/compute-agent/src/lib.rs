@@ -31,6 +31,7 @@ mod cluster_client;
 mod compute;
 mod config;
 mod confinement;
+mod cpu_shares;
 mod credentials;
 mod directory;
 mod directory_entries;
@@ -55,6 +56,7 @@ mod pacer;
 mod page_server_pings;
 mod postmaster;
 mod primary;
+mod processes;
 mod records;
 mod required_settings;
 mod retirement;
@@ -69,6 +71,7 @@ mod slots;
 mod socket_filter;
 mod spawn;
 mod standby;
+mod start_progress;
 mod start_queue;
 mod state_limits;
 mod state_prefetch;
@@ -105,6 +108,8 @@ pub async fn run_service(context: NodeContext, listeners: Listeners, config: Con
     let Listeners { control, data } = listeners;
     let listen_address = data.local_addr()?.ip();
     drop(data);
+    // A full backlog would make a busy agent look cut off to `probe_path`.
+    rustix::net::listen(&control, i32::MAX).map_err(std::io::Error::from)?;
     let agent = tokio::select! {
         agent = Agent::start(context.clone(), listen_address, config) => agent?,
         _ = terminations.recv() => return Ok(()),

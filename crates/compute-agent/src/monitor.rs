@@ -8,10 +8,10 @@ use branchline_metadata::TableCache;
 use branchline_metadata::records::{ComputeState, DatabaseRecord};
 use branchline_types::{BranchId, Error, Timestamp};
 use rustix::process::Signal;
-use tokio::time::{sleep, timeout};
+use tokio::time::sleep;
 
 use crate::cluster_client::ClusterClient;
-use crate::hung_processes::wait_for_hung_process;
+use crate::hung_processes::{run_unless_hung, wait_for_hung_process};
 use crate::idleness::{IDLE_POLLS_PER_PROBE, report_idleness};
 use crate::metrics::Metrics;
 use crate::primary::Primary;
@@ -22,7 +22,7 @@ use crate::{backpressure, duties, owner_role, settings};
 const PROBE_INTERVAL: Duration = Duration::from_secs(5);
 const LEASE_POLL_INTERVAL: Duration = Duration::from_millis(500);
 const LEASE_LOSS_TIMEOUT: Duration = Duration::from_secs(2);
-/// A postmaster only forks, so a loaded host or slow storage does not delay it this long.
+/// A postmaster only forks, so slow storage does not delay it.
 const HANG_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// Publishes the server's state and hot sets, and applies setting changes. It returns when the server fails.
@@ -110,7 +110,7 @@ async fn wait_for_hang(server: &Server, status: &StatusPublisher) -> Error {
                 break;
             }
         }
-        if timeout(HANG_TIMEOUT, server.admin.probe_postmaster()).await.is_err() {
+        if run_unless_hung(server.postmaster.get_pid(), HANG_TIMEOUT, server.admin.probe_postmaster()).await.is_none() {
             return Error::unavailable(format!("the postmaster did not answer a connection in {HANG_TIMEOUT:?}"));
         }
     }

@@ -19,9 +19,11 @@ use tokio::time::{sleep, timeout};
 use tracing::Instrument;
 
 use crate::directory::ServerDirectory;
+use crate::processes::{is_runnable, is_stopped, list_child_pids};
 use crate::server_logs::BranchLog;
 use crate::socket_filter::filter_sockets;
 use crate::spawn::{ProcessSetup, spawn_process, wait_for_process};
+use crate::start_progress::{PROGRESS_POLL_INTERVAL, report_start_progress};
 
 const STOP_POLL_INTERVAL: Duration = Duration::from_millis(500);
 /// A server that is stopped for under a second keeps its connections.
@@ -39,10 +41,16 @@ const RETAINED_LOG_LINE_COUNT: usize = 5;
 const DIAGNOSIS_MARKERS: [&str; 9] =
     ["FATAL:", "PANIC:", "DETAIL:", "HINT:", "parameter", "could not", "terminated by", "exited with", "postgres: "];
 
-/// The list is empty if the kernel does not provide it.
-pub fn list_child_pids(postmaster_pid: u32) -> Vec<u32> {
-    let children = std::fs::read_to_string(format!("/proc/{postmaster_pid}/task/{postmaster_pid}/children"));
-    children.unwrap_or_default().split_whitespace().filter_map(|pid| pid.parse().ok()).collect()
+/// Unlike a `Postmaster`, it does not keep the server running.
+pub struct PostmasterPid {
+    pid: u32,
+    exit_status: watch::Receiver<Option<ExitStatus>>,
+}
+
+impl PostmasterPid {
+    pub fn get_running_pid(&self) -> Option<u32> {
+        self.exit_status.borrow().is_none().then_some(self.pid)
+    }
 }
 
 /// Dropping it starts an immediate shutdown.
@@ -110,6 +118,10 @@ impl Postmaster {
         self.pid.as_raw_pid().unsigned_abs()
     }
 
+    pub fn watch_pid(&self) -> PostmasterPid {
+        PostmasterPid { pid: self.get_pid(), exit_status: self.exit_status.clone() }
+    }
+
     /// Does nothing after the postmaster's exit.
     pub fn send_signal(&self, signal: Signal) {
         pidfd_send_signal(&self.process, signal).ok();
@@ -141,14 +153,21 @@ impl Postmaster {
     }
 
     /// Like `wait_for_stop_signal`, for the children too. Before the first client, a start can need each of them.
+    /// Meanwhile it reports the start's progress for as long as one of them uses a core or waits for one.
     pub async fn wait_for_stopped_start(&self) -> Error {
-        let is_child_stopped = |pid: u32| {
-            std::fs::read_to_string(format!("/proc/{pid}/status")).is_ok_and(|status| status.contains("\nState:\tT"))
+        let has_child = |predicate: fn(u32) -> bool| list_child_pids(self.get_pid()).into_iter().any(predicate);
+        let report_progress = async {
+            loop {
+                sleep(PROGRESS_POLL_INTERVAL).await;
+                if is_runnable(self.get_pid()) || has_child(is_runnable) {
+                    report_start_progress();
+                }
+            }
         };
-        wait_for_lasting_stop(|| {
-            self.is_stopped() || list_child_pids(self.get_pid()).into_iter().any(is_child_stopped)
-        })
-        .await;
+        tokio::select! {
+            () = wait_for_lasting_stop(|| self.is_stopped() || has_child(is_stopped)) => {}
+            () = report_progress => {}
+        }
         Error::unavailable("a process of the starting server was stopped by a signal")
     }
 

@@ -18,6 +18,7 @@ use crate::blocking::run_blocking;
 use crate::cache_memory::CacheMemory;
 use crate::cluster_client::ClusterClient;
 use crate::confinement::DATA_DIRECTORY_ALIAS;
+use crate::cpu_shares::CpuShares;
 use crate::credentials::CLEARED_SETTINGS;
 use crate::directory::{DirectoryAllocator, ServerDirectory};
 use crate::hot_set::{Warmer, WarmingLimits, WarmingService};
@@ -44,6 +45,7 @@ pub struct ServerFactory {
     pub cache_memory: CacheMemory,
     pub server_logs: ServerLogs,
     pub start_queue: StartQueue,
+    pub cpu_shares: CpuShares,
     pub warming: WarmingService,
     pub unlogged_stagings: StagingRegistry,
     pub local_versions: VersionRegistry,
@@ -231,6 +233,7 @@ impl PreparedServer<'_> {
         })
         .await?;
         let postmaster = Postmaster::spawn(command, &directory, Some(shared.clone()), Some(self.log)).await?;
+        factory.cpu_shares.add_server(&postmaster);
         let admin = Arc::new(AdminSessions::new(directory.open_socket_directory()?, port, database.superuser));
         let readiness = postmaster.wait_until_ready().await;
         let assignments = list_user_assignments(&directory)?;

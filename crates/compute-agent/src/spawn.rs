@@ -15,10 +15,11 @@ use std::os::unix::process::ExitStatusExt;
 use std::process::{Command, ExitStatus};
 
 use rustix::io::{Errno, FdFlags, fcntl_setfd, retry_on_intr};
-use rustix::process::{Gid, Pid, Uid, WaitOptions, getpid, waitpid};
+use rustix::process::{Gid, Pid, Uid, WaitOptions, getpid, setpriority_process, waitpid};
 use rustix::thread::{set_thread_groups, set_thread_res_gid, set_thread_res_uid};
 
 use crate::confinement::confine_process;
+use crate::cpu_shares::get_server_nice_value;
 
 const STACK_BYTES: usize = 64 << 10;
 
@@ -35,6 +36,9 @@ struct Child<'a> {
     setup: &'a ProcessSetup<'a>,
     parent_pid: Pid,
     null_device: File,
+    /// The agent's controlling terminal, if it has one.
+    terminal: Option<File>,
+    nice_value: i32,
     arguments: Vec<*const c_char>,
     environment: Vec<*const c_char>,
     error: Option<io::Error>,
@@ -51,6 +55,11 @@ impl Child<'_> {
             }
         }
         self.setup.inherited_descriptors.iter().try_for_each(|descriptor| fcntl_setfd(descriptor, FdFlags::empty()))?;
+        // SAFETY: the request has no argument. The process stays in the agent's session, but must not use its terminal.
+        if self.terminal.as_ref().is_some_and(|file| unsafe { libc::ioctl(file.as_raw_fd(), libc::TIOCNOTTY) } < 0) {
+            return Err(io::Error::last_os_error());
+        }
+        setpriority_process(None, self.nice_value)?;
         if let Some((user_id, group_id)) = self.setup.owner {
             let user = Uid::from_raw(user_id);
             let group = Gid::from_raw(group_id);
@@ -93,6 +102,8 @@ pub fn spawn_process(command: &Command, setup: &ProcessSetup) -> io::Result<Pid>
         setup,
         parent_pid: getpid(),
         null_device: File::options().read(true).write(true).open("/dev/null")?,
+        terminal: File::open("/dev/tty").ok(),
+        nice_value: get_server_nice_value()?,
         arguments: list_pointers(&arguments),
         environment: list_pointers(&environment),
         error: None,

@@ -1,16 +1,25 @@
-//! Orders the server starts of one host. Production starts never wait. Test branches start in the order of their
-//! requests, a few at a time, and not during a production start.
+//! Orders the server starts of one host, so that they overlap no more than its cores allow. Production starts go first.
+//! Test branches start a few at a time, and not while a production start runs or waits. Each kind keeps its order.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use tokio::sync::{Semaphore, oneshot};
+use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep_until, timeout};
+use tokio_util::sync::{CancellationToken, DropGuard};
 use tokio_util::task::TaskTracker;
 
+use crate::start_progress::StartProgress;
+
+/// A start spends about half of its time waiting for other nodes.
+const PRODUCTION_STARTS_PER_CORE: usize = 2;
+/// A production start that makes no progress for this long waits for a lease or for storage, and needs no core.
+const MAX_PRODUCTION_STALL: Duration = Duration::from_millis(300);
+/// Bounds the delay that a start causes if it spins, or downloads much.
+const MAX_PRODUCTION_PERMIT_DURATION: Duration = Duration::from_secs(10);
 const CORES_PER_TEST_START: usize = 6;
-/// A start that takes longer waits for storage, and does not delay the others any further.
+/// A start that takes longer waits for storage, and does not delay test branches any further.
 const MAX_PERMIT_DURATION: Duration = Duration::from_secs(2);
 /// This many queued starts begin a burst, which lasts until the queue is empty.
 const MIN_BURST_LENGTH: usize = 4;
@@ -61,10 +70,12 @@ impl Drop for QueueEntry<'_> {
 
 /// Drop it when the start has ended.
 pub struct StartPermit {
-    _end_sender: oneshot::Sender<()>,
+    pub progress: StartProgress,
+    _end_guard: DropGuard,
 }
 
 pub struct StartQueue {
+    production_permits: Arc<Semaphore>,
     test_permits: Arc<Semaphore>,
     production_starts: TaskTracker,
     state: Arc<Mutex<QueueState>>,
@@ -76,7 +87,8 @@ impl StartQueue {
         // A closed tracker still accepts tasks, and its `wait` returns whenever it has none.
         production_starts.close();
         let test_permits = Arc::new(Semaphore::new(core_count.div_ceil(CORES_PER_TEST_START)));
-        Self { test_permits, production_starts, state: Arc::default() }
+        let production_permits = Arc::new(Semaphore::new(core_count * PRODUCTION_STARTS_PER_CORE));
+        Self { production_permits, test_permits, production_starts, state: Arc::default() }
     }
 
     pub fn get_burst_detector(&self) -> BurstDetector {
@@ -84,24 +96,38 @@ impl StartQueue {
     }
 
     pub async fn acquire_permit(&self, is_test_branch: bool) -> StartPermit {
-        let (end_sender, end_receiver) = oneshot::channel();
-        if !is_test_branch {
-            self.production_starts.spawn(timeout(MAX_PERMIT_DURATION, end_receiver));
-            return StartPermit { _end_sender: end_sender };
+        let (progress, end_token) = (StartProgress::default(), CancellationToken::new());
+        match is_test_branch {
+            true => self.admit_test_start(end_token.clone()).await,
+            false => self.admit_production_start(progress.clone(), end_token.clone()).await,
         }
+        StartPermit { progress, _end_guard: end_token.drop_guard() }
+    }
+
+    async fn admit_production_start(&self, progress: StartProgress, end_token: CancellationToken) {
+        let _waiting_start = self.production_starts.token();
+        let permit = self.production_permits.clone().acquire_owned().await.expect("the semaphore is never closed");
+        self.production_starts.spawn(timeout(MAX_PERMIT_DURATION, end_token.clone().cancelled_owned()));
+        tokio::spawn(async move {
+            let stall = timeout(MAX_PRODUCTION_PERMIT_DURATION, progress.wait_for_stall(MAX_PRODUCTION_STALL));
+            end_token.run_until_cancelled(stall).await;
+            drop(permit);
+        });
+    }
+
+    async fn admit_test_start(&self, end_token: CancellationToken) {
         let _entry = QueueEntry::new(&self.state);
         let test_permit = self.test_permits.clone().acquire_owned().await.expect("the semaphore is never closed");
         self.production_starts.wait().await;
         let next_start_time = Instant::now() + BURST_START_INTERVAL;
         let state = self.state.clone();
         tokio::spawn(async move {
-            timeout(MAX_PERMIT_DURATION, end_receiver).await.ok();
+            timeout(MAX_PERMIT_DURATION, end_token.cancelled()).await.ok();
             if state.lock().is_burst {
                 sleep_until(next_start_time).await;
             }
             drop(test_permit);
         });
-        StartPermit { _end_sender: end_sender }
     }
 }
 
@@ -136,6 +162,26 @@ mod tests {
         assert_eq!(join_all((0..5).map(|_| run_start())).await, [true; 5]);
         sleep(MAX_PERMIT_DURATION).await;
         assert!(!run_start().await);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn production_starts_are_limited_by_cores_unless_they_stall() {
+        for (is_advancing, expected) in [(true, [0, 0, 3000, 3000, 5000]), (false, [0, 0, 300, 300, 2300])] {
+            let (queue, origin) = (StartQueue::new(1), Instant::now());
+            let run_start = async |is_test_branch| {
+                let permit = queue.acquire_permit(is_test_branch).await;
+                let start_millis = origin.elapsed().as_millis();
+                let start = async {
+                    for _ in 0..30 {
+                        sleep(Duration::from_millis(100)).await;
+                        is_advancing.then(crate::start_progress::report_start_progress);
+                    }
+                };
+                permit.progress.track_start(start, |is_stalled| assert!(!is_stalled || !is_advancing)).await;
+                start_millis
+            };
+            assert_eq!(join_all([false, false, false, false, true].map(&run_start)).await, expected);
+        }
     }
 
     #[tokio::test(start_paused = true)]

@@ -50,6 +50,10 @@ impl StatusPublisher {
         self.status.send_if_modified(|status| std::mem::replace(&mut status.is_queued, is_queued) != is_queued);
     }
 
+    pub fn set_stalled(&self, is_stalled: bool) {
+        self.status.send_if_modified(|status| std::mem::replace(&mut status.is_stalled, is_stalled) != is_stalled);
+    }
+
     pub fn is_idle(&self) -> bool {
         self.status.borrow().idle_since.is_some()
     }

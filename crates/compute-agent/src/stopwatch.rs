@@ -3,6 +3,8 @@
 use std::fmt::{self, Display};
 use std::time::{Duration, Instant};
 
+use crate::start_progress::report_start_progress;
+
 pub struct Stopwatch {
     phase_start: Instant,
     phases: Vec<(&'static str, Duration)>,
@@ -13,7 +15,9 @@ impl Stopwatch {
         Self { phase_start: Instant::now(), phases: Vec::new() }
     }
 
+    /// During a start, it also counts as progress.
     pub fn finish_phase(&mut self, name: &'static str) {
+        report_start_progress();
         let now = Instant::now();
         self.phases.push((name, now - std::mem::replace(&mut self.phase_start, now)));
     }

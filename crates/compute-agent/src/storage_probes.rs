@@ -1,20 +1,23 @@
 //! Finds the storage that this host cannot reach: log servers, page servers or its own disk.
 //!
-//! A fault only makes a controller compare this host with another. It moves a server if the other host has no fault.
+//! A fault only makes a controller compare this host with another. Overload can cause it too, so the comparison
+//! also tests whether the storage accepts connections.
 
 use std::collections::{BTreeSet, HashSet};
 use std::convert::Infallible;
 use std::time::Duration;
 
-use branchline_log::LogClient;
+use branchline_log::{LogClient, QUORUM_SIZE};
 use branchline_metadata::TableCache;
-use branchline_metadata::records::ShardMapRecord;
-use branchline_node::NodeHealth;
+use branchline_metadata::records::{NodeRole, ShardMapRecord};
+use branchline_node::{NodeHealth, probe_path};
 use branchline_rpc::RpcClient;
 use branchline_rpc::calls::ProbeNode;
-use branchline_rpc::calls::agent::FindStorageFault;
+use branchline_rpc::calls::agent::{FindStorageFault, StorageFault};
 use branchline_types::{DatabaseId, NodeName};
-use futures::future::join_all;
+use futures::StreamExt;
+use futures::future::{join_all, ready};
+use futures::stream::FuturesUnordered;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
@@ -32,6 +35,12 @@ struct StorageFaults {
 }
 
 impl StorageFaults {
+    fn shares_fault_with(&self, other: &Self) -> bool {
+        (self.is_log_unreachable && other.is_log_unreachable)
+            || (self.is_disk_unresponsive && other.is_disk_unresponsive)
+            || !self.unreachable_page_servers.is_disjoint(&other.unreachable_page_servers)
+    }
+
     /// Returns `None` if a server that reads from `page_servers` has all the storage that it needs.
     fn describe_fault(&self, page_servers: &BTreeSet<NodeName>) -> Option<String> {
         if self.is_log_unreachable {
@@ -44,10 +53,13 @@ impl StorageFaults {
     }
 }
 
+/// Earlier attempts stay open, so that a late reply counts, and its connection is not discarded.
 async fn has_successful_attempt<F: Future<Output = bool>>(attempt: impl Fn() -> F) -> bool {
+    let mut attempts = FuturesUnordered::new();
     for _ in 0..ATTEMPT_COUNT {
         let deadline = Instant::now() + ATTEMPT_DURATION;
-        if timeout_at(deadline, attempt()).await == Ok(true) {
+        attempts.push(attempt());
+        if timeout_at(deadline, attempts.by_ref().any(ready)).await == Ok(true) {
             return true;
         }
         sleep_until(deadline).await;
@@ -92,8 +104,37 @@ impl StorageProbes {
         }
     }
 
-    pub async fn find_storage_fault(&self, FindStorageFault { page_servers }: FindStorageFault) -> Option<String> {
-        self.find_faults(&page_servers).await.describe_fault(&page_servers)
+    /// Like `find_faults`, with probes that a busy host or storage node does not fail.
+    async fn find_missing_paths(&self, page_servers: &BTreeSet<NodeName>) -> StorageFaults {
+        let mut nodes = self.log.get_nodes().list_records(&());
+        nodes.retain(|node| node.role == NodeRole::LogServer || page_servers.contains(&node.name));
+        let paths = join_all(nodes.iter().map(|node| match node.role {
+            NodeRole::LogServer => probe_path(&node.data_address),
+            _ => probe_path(&node.control_address),
+        }))
+        .await;
+        let list_nodes = |role, has_path| {
+            let nodes = nodes.iter().zip(&paths);
+            nodes
+                .filter(move |(node, path)| node.role == role && (**path != Some(false)) == has_path)
+                .map(|(node, _)| node.name.clone())
+        };
+        StorageFaults {
+            is_log_unreachable: list_nodes(NodeRole::LogServer, true).count() < QUORUM_SIZE,
+            is_disk_unresponsive: self.health.is_disk_unresponsive(),
+            unreachable_page_servers: list_nodes(NodeRole::PageServer, false).collect(),
+        }
+    }
+
+    pub async fn find_storage_fault(
+        &self,
+        FindStorageFault { page_servers }: FindStorageFault,
+    ) -> Option<StorageFault> {
+        let (faults, missing_paths) =
+            tokio::join!(self.find_faults(&page_servers), self.find_missing_paths(&page_servers));
+        let description =
+            faults.describe_fault(&page_servers).or_else(|| missing_paths.describe_fault(&page_servers))?;
+        Some(StorageFault { description, is_cut_off: faults.shares_fault_with(&missing_paths) })
     }
 
     /// Probes the storage of this host's databases. The cost grows with their page servers, not with the servers.

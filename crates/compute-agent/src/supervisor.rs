@@ -21,6 +21,7 @@ use crate::retirement;
 use crate::role::{Assignment, Role, RoleEvent};
 use crate::server_factory::{ServerFactory, ServerSpec};
 use crate::standby::{Standby, StandingStandby, assign_ready_standby, record_promotion};
+use crate::start_queue::StartPermit;
 use crate::status::StatusPublisher;
 use crate::storage_probes::StorageProbes;
 
@@ -60,6 +61,7 @@ impl Supervisor<'_> {
             node: self.spec.compute.node.clone(),
             state: ComputeState::Starting,
             is_queued: false,
+            is_stalled: false,
             idle_since: None,
             backpressure: None,
             storage_fault: None,
@@ -90,27 +92,27 @@ impl Supervisor<'_> {
                     sleep(retry_delay).await;
                 }
                 self.compute.wait_for_role(|role| role == Role::Primary).await;
-                let mut permit = pin!(self.factory.start_queue.acquire_permit(self.spec.compute.is_test_branch));
-                let _permit = match (&mut permit).now_or_never() {
-                    Some(permit) => permit,
-                    None => {
-                        status.set_queued(true);
-                        permit.inspect(|_| status.set_queued(false)).await
+                // A standby already runs, so its promotion needs no turn.
+                let permit = if standby.is_none() { Some(self.wait_in_start_queue(&status).await) } else { None };
+                let start = async {
+                    self.stop_predecessors().await?;
+                    // If the promotion fails, the new server warms from them.
+                    let _versions = versions.take();
+                    if let Some(standby) = standby.take() {
+                        match standby
+                            .take_over_log(&self.cluster.log, &self.cluster.records, self.spec.branch, self.compute.id)
+                            .await
+                        {
+                            Ok(primary) => return Ok(primary),
+                            Err(error) => {
+                                tracing::warn!(%error, "the standby was not promoted, so a new server starts")
+                            }
+                        }
                     }
+                    self.spec.ignored_settings.retry_start(|| Primary::start(self.factory, &self.spec)).await
                 };
-                self.stop_predecessors().await?;
-                // If the promotion fails, the new server warms from them.
-                let _versions = versions.take();
-                if let Some(standby) = standby.take() {
-                    match standby
-                        .take_over_log(&self.cluster.log, &self.cluster.records, self.spec.branch, self.compute.id)
-                        .await
-                    {
-                        Ok(primary) => return Ok(primary),
-                        Err(error) => tracing::warn!(%error, "the standby was not promoted, so a new server starts"),
-                    }
-                }
-                self.spec.ignored_settings.retry_start(|| Primary::start(self.factory, &self.spec)).await
+                let progress = permit.as_ref().map(|permit| permit.progress.clone()).unwrap_or_default();
+                progress.track_start(Box::pin(start), |is_stalled| status.set_stalled(is_stalled)).await
             };
             let Some(started) = self.run_start(start).await else { break };
             match started {
@@ -136,6 +138,15 @@ impl Supervisor<'_> {
         }
         self.compute.mark_stopped();
         timeout(STATUS_DELETION_TIMEOUT, status.delete_status()).await.ok();
+    }
+
+    async fn wait_in_start_queue(&self, status: &StatusPublisher) -> StartPermit {
+        let mut permit = pin!(self.factory.start_queue.acquire_permit(self.spec.compute.is_test_branch));
+        if let Some(permit) = (&mut permit).now_or_never() {
+            return permit;
+        }
+        status.set_queued(true);
+        permit.inspect(|_| status.set_queued(false)).await
     }
 
     /// Returns `None` if the end of the assignment has cancelled `start`.

@@ -47,9 +47,9 @@ impl ClusterClock {
         self.silence_starts.lock().entry(node).or_insert_with(|| Instant::now() - probe_timeout);
     }
 
-    /// Tells whether this controller has probed `node` for `MAX_SAMPLE_AGE` without an answer.
-    pub fn is_silent(&self, node: &NodeName) -> bool {
-        self.silence_starts.lock().get(node).is_some_and(|start| start.elapsed() >= MAX_SAMPLE_AGE)
+    /// Returns how long this controller has probed `node` without an answer.
+    pub fn get_silence_duration(&self, node: &NodeName) -> Duration {
+        self.silence_starts.lock().get(node).map_or(Duration::ZERO, Instant::elapsed)
     }
 
     pub fn get_time(&self) -> Timestamp {

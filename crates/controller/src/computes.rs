@@ -3,10 +3,9 @@
 use std::path::PathBuf;
 use std::time::Duration;
 
-use branchline_metadata::records::{BranchRecord, ComputeRecord, ComputeSpec, ComputeState, LeaderRecord};
+use branchline_metadata::records::{BranchRecord, ComputeRecord, ComputeSpec, ComputeState};
 use branchline_metadata::{RecordKey, Transaction};
 use branchline_rpc::Call;
-use branchline_rpc::calls::ProbeNode;
 use branchline_types::{BranchId, ComputeId, Error, NodeName, Result, Timestamp};
 
 use crate::controller::{Controller, retry_until_timeout};
@@ -16,9 +15,6 @@ use crate::standbys::find_restore_standby;
 
 const START_TIMEOUT: Duration = Duration::from_secs(60);
 const STOP_TIMEOUT: Duration = Duration::from_secs(10);
-const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
-/// Covers the election of another leader, whose probes then need the failure timeout.
-const ELECTION_TIMEOUT: Duration = Duration::from_secs(3);
 
 pub struct RunningCompute {
     pub id: ComputeId,
@@ -106,7 +102,7 @@ pub async fn assign_compute(controller: &Controller, branch: BranchId, priority:
     let priority = if controller.has_endpoint(branch) { Priority::Production } else { priority };
     let is_superseded = |spec: &ComputeSpec| {
         let status = controller.compute_statuses.get_record(&(branch, spec.id));
-        priority == Priority::Production && status.is_some_and(|status| status.is_queued)
+        priority == Priority::Production && spec.is_test_branch && status.is_some_and(|status| status.is_queued)
     };
     if priority == Priority::TestBranch {
         controller.test_assignment_pacer.lock().await.tick().await;
@@ -232,24 +228,4 @@ pub async fn call_started_server<C: Call>(
     };
     let result = tokio::time::timeout(timeout, retry_until_timeout(RETRY_TIMEOUT, send_request)).await;
     result.map_err(|_| Error::unavailable(format!("the server did not answer within {timeout:?}")))?
-}
-
-/// Call it before restarting a server whose agent `node` has failed a call. It returns `Unavailable`, on which clients try
-/// the next controller, if the leader reaches `node` and this controller does not.
-pub async fn check_own_link(controller: &Controller, node: &NodeName) -> Result<()> {
-    if !controller.is_reachable(node) {
-        return Ok(());
-    }
-    let is_leader = async || {
-        let leader = controller.metadata.get_record::<LeaderRecord>(&()).await?;
-        Result::<_>::Ok(leader.is_some_and(|leader| leader.controller == controller.context.name))
-    };
-    if is_leader().await? || controller.call_node(node, &ProbeNode, PROBE_TIMEOUT).await.is_ok() {
-        return Ok(());
-    }
-    let wait_for_failure = controller.nodes.wait_until(|_| (!controller.is_reachable(node)).then_some(()));
-    let failure_timeout = Duration::from_millis(controller.config.failure_timeout_millis);
-    tokio::time::timeout(ELECTION_TIMEOUT + failure_timeout, wait_for_failure).await.map_err(|_| {
-        Error::unavailable(format!("{} cannot reach {node}, but the leading controller can", controller.context.name))
-    })
 }

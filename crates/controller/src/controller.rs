@@ -16,6 +16,7 @@ use tokio::time::{Interval, MissedTickBehavior};
 
 use crate::Config;
 use crate::clock::ClusterClock;
+use crate::liveness::Observer;
 use crate::operations::OperationRecord;
 use crate::placement::{RecentFaults, Reservations};
 use crate::records::PurgeRecord;
@@ -34,6 +35,7 @@ pub struct Controller {
     pub clock: ClusterClock,
     pub reservations: Reservations,
     pub recent_faults: RecentFaults,
+    pub observer: Observer,
     pub test_assignment_pacer: tokio::sync::Mutex<Interval>,
     pub nodes: TableCache<NodeRecord>,
     pub databases: TableCache<DatabaseRecord>,
@@ -58,6 +60,7 @@ impl Controller {
             clock: ClusterClock::default(),
             reservations: Reservations::default(),
             recent_faults: RecentFaults::default(),
+            observer: Observer::default(),
             test_assignment_pacer: test_assignment_pacer.into(),
             nodes: log.get_nodes().clone(),
             databases: metadata.watch_table().await?,
@@ -89,15 +92,6 @@ impl Controller {
 
     pub fn has_endpoint(&self, branch: BranchId) -> bool {
         self.endpoints.list_records(&branch.get_database()).iter().any(|endpoint| endpoint.branch == branch)
-    }
-
-    pub fn is_reachable(&self, name: &NodeName) -> bool {
-        self.nodes.get_record(name).is_some_and(|node| node.is_reachable)
-    }
-
-    /// A node that has only missed a few probes may return with its connections.
-    pub fn may_be_running(&self, node: &NodeRecord) -> bool {
-        node.is_reachable || !self.clock.is_silent(&node.name)
     }
 
     pub async fn call_node<C: Call>(&self, name: &NodeName, request: &C, timeout: Duration) -> Result<C::Response> {

@@ -41,7 +41,7 @@ pub async fn describe_agent_work(controller: &Controller, node: &NodeRecord) -> 
     };
     let mut items: Vec<_> = computes.iter().map(describe_compute).collect();
     // A lost agent's statuses stay, and its imports count as failed.
-    if !controller.may_be_running(node) {
+    if controller.get_liveness(&node.name).is_lost() {
         return Ok(items);
     }
     for status in metadata.list_records::<ComputeStatusRecord>(&()).await? {

@@ -38,7 +38,7 @@ pub async fn require_undrained(
 
 /// Returns the client count of a gateway once it follows `node`. Other roles and lost gateways have none.
 async fn sync_gateway(controller: &Controller, node: &NodeRecord) -> Result<usize> {
-    if node.role != NodeRole::Gateway || !controller.may_be_running(node) {
+    if node.role != NodeRole::Gateway || controller.get_liveness(&node.name).is_lost() {
         return Ok(0);
     }
     controller.call_node(&node.name, &SyncDrain { is_draining: node.is_draining }, GATEWAY_CALL_TIMEOUT).await

@@ -4,7 +4,9 @@ use std::collections::{BTreeMap, HashMap, HashSet};
 use std::convert::Infallible;
 use std::time::{Duration, Instant};
 
-use branchline_metadata::records::{ComputeRecord, ComputeStatusRecord, NodeFault, NodeRecord, NodeRole, Shard};
+use branchline_metadata::records::{
+    ComputeRecord, ComputeState, ComputeStatusRecord, NodeFault, NodeRecord, NodeRole, Shard,
+};
 use branchline_metadata::{Change, TableCache};
 use branchline_rpc::Call;
 use branchline_types::{BranchId, Error, ErrorKind, NodeName, Result};
@@ -12,6 +14,7 @@ use parking_lot::Mutex;
 use rand::seq::SliceRandom;
 
 use crate::controller::Controller;
+use crate::host_ranking::{HostState, sort_hosts};
 use crate::resources::{CacheDemand, HostDemands};
 
 /// Percentage of each agent's capacity that test branches may use. The rest is reserved for restores and failovers.
@@ -119,7 +122,7 @@ fn is_host_faulty(node: &NodeRecord) -> bool {
 /// Once its servers have left, a faulty agent is the least loaded one.
 #[derive(Default)]
 pub struct RecentFaults {
-    /// When a server or a call last failed on each agent.
+    /// When a faulty server last left each agent, or a call to it failed.
     failure_times: Mutex<HashMap<NodeName, Instant>>,
     /// Since when each node has had a host fault without a break.
     host_fault_times: Mutex<HashMap<NodeName, Instant>>,
@@ -129,9 +132,10 @@ impl RecentFaults {
     pub async fn follow_statuses(&self, statuses: &TableCache<ComputeStatusRecord>) -> Infallible {
         let mut changes = statuses.subscribe_changes();
         loop {
-            let (Change::Put(status) | Change::Delete(status)) =
-                changes.recv().await.expect("the cache outlives this call");
-            if status.is_faulty() {
+            // A fault from which the server recovers was probably overload, or that of a storage node.
+            if let Change::Delete(status) = changes.recv().await.expect("the cache outlives this call")
+                && status.is_faulty()
+            {
                 self.record_failure(&status.node);
             }
         }
@@ -203,8 +207,7 @@ pub fn reserve_compute_agent(
     Ok(node)
 }
 
-/// Returns the least loaded agent. The last choices are, from the worst: a host with a lasting fault, `avoided_node`, and
-/// an agent with another current or recent fault.
+/// Returns the first agent in the order of `sort_hosts`.
 pub fn choose_compute_agent(
     controller: &Controller,
     priority: Priority,
@@ -254,9 +257,26 @@ pub fn rank_agents(
             || controller.recent_faults.has_recent_failure(node)
             || has_host_fault(controller, node)
     };
-    agents.sort_by_cached_key(|(node, compute_count)| {
-        let has_lasting_fault = controller.recent_faults.has_lasting_fault(node);
-        (has_lasting_fault, avoided_node == Some(node), is_faulty(node), lacks_memory(node), *compute_count)
-    });
-    Ok(agents.into_iter().map(|(node, _)| node).collect())
+    let computes = controller.computes.list_records(&());
+    let is_running = |compute: &ComputeRecord| {
+        let status = controller.compute_statuses.get_record(&(compute.branch, compute.get_primary().id));
+        status.is_some_and(|status| matches!(status.state, ComputeState::Running { .. }))
+    };
+    let starting_nodes =
+        computes.iter().filter(|compute| !is_running(compute)).map(|compute| &compute.get_primary().node);
+    let start_counts = count_occurrences(starting_nodes.chain(reservations.iter().map(|(node, _)| node)));
+    let describe_host = |(node, server_count)| {
+        let state = HostState {
+            server_count,
+            start_count: start_counts.get(&node).copied().unwrap_or(0),
+            has_lasting_fault: controller.recent_faults.has_lasting_fault(&node),
+            is_avoided: avoided_node == Some(&node),
+            has_recent_fault: is_faulty(&node),
+            lacks_memory: lacks_memory(&node),
+        };
+        (node, state)
+    };
+    let mut hosts: Vec<_> = agents.into_iter().map(describe_host).collect();
+    sort_hosts(&mut hosts);
+    Ok(hosts.into_iter().map(|(node, _)| node).collect())
 }

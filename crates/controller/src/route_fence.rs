@@ -12,8 +12,8 @@ use branchline_types::{BranchId, Result};
 use futures::future::try_join_all;
 use tokio::time::Instant;
 
-use crate::computes::check_own_link;
 use crate::controller::{Controller, RETRY_DELAY};
+use crate::liveness::check_own_link;
 
 /// A server that does not confirm a route change within this time is fenced and restarted.
 pub const AGENT_TIMEOUT: Duration = Duration::from_secs(3);

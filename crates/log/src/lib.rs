@@ -44,9 +44,10 @@ pub use archive::verify_archive;
 pub use batch::{RecordBatch, ShardRecord, WalBatch};
 use branchline_types::{Error, Result};
 pub use client::{FetchPace, GetWriterCommit, LogClient, MissingWal, Subscription};
-pub use protocol::{LEASE_DURATION, MAX_CLOCK_SKEW};
+pub use protocol::{LEASE_DURATION, MAX_CLOCK_SKEW, QUORUM_SIZE};
 pub use request::IDLE_TIMEOUT;
 pub use scan::CommitLocation;
+pub use scheduling::request_short_time_slice;
 pub use server::{Config, has_foreign_journal, run_service};
 pub use writer::{Handover, LogWriter, SourceEvent, Successor, WalSource, WriterObserver};
 

@@ -1,4 +1,4 @@
-//! Scheduling of the threads that every commit passes through.
+//! Scheduling of the threads that must not wait behind busy processes, such as those that every commit passes through.
 
 #![allow(unsafe_code)]
 

@@ -87,6 +87,14 @@ unsafe extern "C" fn prctl(option: c_int, second: c_ulong, third: c_ulong, fourt
     unsafe { libc::syscall(libc::SYS_prctl, option, second, third, fourth, fifth) as c_int }
 }
 
+/// Each child of the postmaster calls it to lead a process group. A session would also get a CPU share of its own from
+/// the kernel's autogroups, on which the agent's nice values have no effect.
+#[unsafe(no_mangle)]
+extern "C" fn setsid() -> libc::pid_t {
+    // SAFETY: neither call takes a pointer.
+    unsafe { if libc::setpgid(0, 0) == 0 { libc::getpid() } else { -1 } }
+}
+
 fn open_server() -> Result<()> {
     let build_error = || Error::invalid_input(format!("{DESCRIPTORS_VARIABLE} is not a list of descriptors"));
     let take_descriptor = |text: &str| {

@@ -167,6 +167,7 @@ impl Agent {
             node,
             state,
             is_queued: false,
+            is_stalled: false,
             idle_since,
             backpressure,
             storage_fault,

@@ -1,4 +1,4 @@
-//! Scripted partitions between compute hosts and storage nodes, which the controllers' own probes do not see.
+//! Scripted partitions between compute hosts and the nodes of one role.
 
 use std::time::Duration;
 
@@ -25,13 +25,16 @@ pub enum Partition {
     AllHostsFromLog,
     /// No compute host can reach the page servers, and the server must stay.
     AllHostsFromPageServers,
+    /// The server's host misses the controllers' probes, but renews its lease, and the server must stay.
+    HostFromControllers,
 }
 
 /// Returns a summary once the partition has healed.
 pub async fn check_partition(cluster: &Cluster, database: DatabaseId, partition: Partition) -> Result<String> {
-    let (storage_role, is_one_host) = match partition {
+    let (peer_role, is_one_host) = match partition {
         Partition::HostFromLog => (NodeRole::LogServer, true),
         Partition::HostFromPageServers => (NodeRole::PageServer, true),
+        Partition::HostFromControllers => (NodeRole::Controller, true),
         Partition::AllHostsFromLog => (NodeRole::LogServer, false),
         Partition::AllHostsFromPageServers => (NodeRole::PageServer, false),
     };
@@ -42,13 +45,11 @@ pub async fn check_partition(cluster: &Cluster, database: DatabaseId, partition:
     let start = Instant::now();
     let mut hosts = list_hosts(NodeRole::ComputeAgent);
     hosts.retain(|host| !is_one_host || primary.node.0 == *host);
-    for (host, peer) in
-        hosts.iter().flat_map(|&host| list_hosts(storage_role).into_iter().map(move |peer| (host, peer)))
-    {
+    for (host, peer) in hosts.iter().flat_map(|&host| list_hosts(peer_role).into_iter().map(move |peer| (host, peer))) {
         cluster.network.faults.send_modify(|faults| faults.cut_links.extend([(host, peer), (peer, host)]));
     }
     let mut summary = "replacement=none".to_owned();
-    if is_one_host {
+    if is_one_host && peer_role != NodeRole::Controller {
         let wait_for_move = computes.wait_until(|_| Some(get_primary()).filter(|new| new.node != primary.node));
         let moved = timeout(REPLACEMENT_TIMEOUT, wait_for_move).await;
         require!(moved.is_ok(), "the server did not move within {REPLACEMENT_TIMEOUT:?}");

@@ -111,3 +111,10 @@ fn deletion_of_unflushed_wal_is_caught() {
 fn purge_of_an_ancestor_is_caught() {
     expect_violation("purge-ancestors", &["was purged before its descendant", "is unreadable"]);
 }
+
+#[test]
+fn a_server_that_renews_its_lease_stays_while_its_host_misses_probes() {
+    let (has_passed, output) =
+        run_simulation(&["--partition", "host-from-controllers", "--seeds", "0..2", "--jobs", "2"]);
+    assert!(has_passed, "{output}");
+}

@@ -124,6 +124,7 @@ pub async fn report_statuses(metadata: Metadata) -> Result<()> {
                 missing_settings: Vec::new(),
             },
             is_queued: false,
+            is_stalled: false,
             idle_since: None,
             backpressure: None,
             storage_fault: None,

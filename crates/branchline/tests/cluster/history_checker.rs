@@ -54,6 +54,11 @@ async fn no_output_reveals_a_lost_update_of_a_hot_row() {
     check_guarantees("hot-row-history.jsonl", &["--link-delay=4ms"], &kinds).await;
 }
 
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn overload_ends_no_connection() {
+    check_guarantees("overload-history.jsonl", &[], &[OverloadHost, SwapServer, OverloadHost]).await;
+}
+
 async fn check_guarantees(history_name: &str, cluster_flags: &[&str], kinds: &[FaultKind]) {
     let arguments = ["--log-servers=4", "--compute-agents=3", "--gateways=2", "--controllers=2", "--etcd-nodes=3"];
     let cluster = TestCluster::start_with_arguments(&[&arguments, cluster_flags].concat()).await;

@@ -6,7 +6,7 @@ use std::path::Path;
 
 use branchline_compute_shared::ARCHIVER_VARIABLE;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
-use rustix::process::{Pid, PidfdFlags, Signal, kill_process_group, pidfd_open, test_kill_process};
+use rustix::process::{Pid, PidfdFlags, Signal, kill_process, kill_process_group, pidfd_open, test_kill_process};
 use tokio::net::UnixStream;
 
 /// A flag of `pidfd_send_signal` since Linux 6.9.
@@ -71,22 +71,18 @@ fn has_event(descriptor: &impl AsFd, event: PollFlags) -> bool {
     poll(&mut [PollFd::new(descriptor, event)], Some(&Timespec::default())) == Ok(1)
 }
 
-/// Signals the group of each process that has inherited the archiver's environment. The archiver leads a session, so such a
-/// group contains only its descendants.
+/// Signals each process that has inherited the archiver's environment, and the group that it has created, if any. A group
+/// that it has only joined can be another server's, because all servers are in the agent's session.
 fn signal_marked_groups(data_directory: &Path, signal: Signal) -> std::io::Result<()> {
     let marker = [ARCHIVER_VARIABLE.as_bytes(), b"=", data_directory.canonicalize()?.as_os_str().as_bytes()].concat();
-    let find_marked_group = |process_directory: &Path| {
-        let environment = std::fs::read(process_directory.join("environ")).ok()?;
+    let find_marked_pid = |entry: std::fs::DirEntry| {
+        let environment = std::fs::read(entry.path().join("environ")).ok()?;
         environment.split(|byte| *byte == 0).find(|variable| *variable == marker)?;
-        // The process's name is followed by its state, its parent and its group.
-        let statistics = std::fs::read_to_string(process_directory.join("stat")).ok()?;
-        let group: i32 = statistics.rsplit_once(") ")?.1.split(' ').nth(2)?.parse().ok()?;
-        (group > 1).then(|| Pid::from_raw(group))?
+        Pid::from_raw(entry.file_name().to_str()?.parse().ok().filter(|pid| *pid > 1)?)
     };
-    for entry in std::fs::read_dir("/proc")?.flatten() {
-        if let Some(group) = find_marked_group(&entry.path()) {
-            kill_process_group(group, signal).ok();
-        }
+    for pid in std::fs::read_dir("/proc")?.flatten().filter_map(find_marked_pid) {
+        kill_process_group(pid, signal).ok();
+        kill_process(pid, signal).ok();
     }
     Ok(())
 }

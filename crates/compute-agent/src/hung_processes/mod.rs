@@ -5,6 +5,7 @@
 //! committed LSN advances is never hung.
 
 mod observation;
+mod postmaster_probe;
 
 use std::time::Duration;
 
@@ -14,6 +15,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use self::observation::ProcessState::*;
 use self::observation::{Observation, Observations, ProcessState, observe_children};
+pub use self::postmaster_probe::run_unless_hung;
 use crate::primary::Primary;
 use crate::status::StatusPublisher;
 
@@ -50,10 +52,13 @@ fn diagnose_processes(observations: &Observations) -> Diagnosis {
     let active_pid = observations.iter().find_map(|(pid, process)| is_active(process).then_some(*pid));
     // New waiters keep arriving while clients reconnect, and none of them can be the cause.
     let holders = || observations.iter().filter(|(_, process)| matches!(process.state, Active | WaitingForDisk));
+    // A holder that has had no core since the last poll has had no chance to release the lock.
+    let is_spinning =
+        |process: &Observation| process.sleepless_cpu_time >= MIN_SPIN_CPU_TIME && process.unchanged_poll_count == 0;
     match (find_blocked(observations, Stopped), find_blocked(observations, WaitingForLock), active_pid) {
         (Some(stopped_pid), Some(_), _) | (Some(stopped_pid), _, None) => Diagnosis::Stop(stopped_pid),
         (None, Some(waiter_pid), None) => Diagnosis::Deadlock(waiter_pid),
-        (None, Some(_), _) if holders().all(|(_, process)| process.sleepless_cpu_time >= MIN_SPIN_CPU_TIME) => {
+        (None, Some(_), _) if holders().all(|(_, process)| is_spinning(process)) => {
             holders().map(|(pid, _)| *pid).min().map_or(Diagnosis::Healthy, Diagnosis::Spin)
         }
         _ => Diagnosis::Healthy,

@@ -1,12 +1,11 @@
 //! Reads from `/proc` what each child of a postmaster is doing.
 
 use std::collections::HashMap;
-use std::fs::read_to_string;
 use std::time::Duration;
 
 use rand::seq::IndexedRandom;
 
-use crate::postmaster::list_child_pids;
+use crate::processes::{list_child_pids, read_cpu_time, read_process_file};
 
 /// Bounds the cost for a healthy server. All processes are read only while one is stopped or waits for a lock.
 const SAMPLE_SIZE: usize = 32;
@@ -53,10 +52,6 @@ fn is_semaphore_wait(call: &str) -> bool {
     operation & libc::FUTEX_PRIVATE_FLAG as u64 == 0 && timeout_address == 0 && !is_quorum_wait
 }
 
-fn read_process_file(pid: u32, name: &str) -> String {
-    read_to_string(format!("/proc/{pid}/{name}")).unwrap_or_default()
-}
-
 /// It returns `Active` for a process that waits for a disk.
 fn read_wait_state(pid: u32) -> ProcessState {
     let function = read_process_file(pid, "wchan");
@@ -75,9 +70,8 @@ fn read_wait_state(pid: u32) -> ProcessState {
 fn observe_process(pid: u32, previous: Option<&Observation>) -> Option<Observation> {
     let status = read_process_file(pid, "status");
     let get_field = |name| status.lines().find_map(|line| line.strip_prefix(name)).map(str::trim);
-    let cpu_nanos = read_process_file(pid, "schedstat").split_whitespace().next()?.parse().ok()?;
     let sleep_count = get_field("voluntary_ctxt_switches:")?.parse().ok()?;
-    let counters = Counters { cpu_time: Duration::from_nanos(cpu_nanos), sleep_count };
+    let counters = Counters { cpu_time: read_cpu_time(pid)?, sleep_count };
     let state = if get_field("State:")?.starts_with('D') { ProcessState::WaitingForDisk } else { read_wait_state(pid) };
     let mut observation = Observation { state, counters, ..Observation::default() };
     if let Some(previous) = previous.filter(|previous| previous.counters.sleep_count == sleep_count) {

@@ -222,6 +222,7 @@ impl Snapshot {
         let mut digest = FileDigest::default();
         let mut buffer = Vec::new();
         while let Some(chunk) = chunks.try_next().await? {
+            crate::start_progress::report_start_progress();
             buffer.extend_from_slice(&chunk);
             let partial_page = buffer.split_off(buffer.len() - buffer.len() % PAGE_SIZE);
             let pages = std::mem::replace(&mut buffer, partial_page);

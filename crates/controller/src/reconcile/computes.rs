@@ -5,14 +5,16 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use branchline_metadata::Versioned;
-use branchline_metadata::records::{BranchRecord, ComputeRecord, ComputeState, EndpointRecord, NodeFault, NodeRole};
+use branchline_metadata::records::{BranchRecord, ComputeRecord, ComputeState, EndpointRecord, NodeRole};
 use branchline_rpc::calls::agent::StopIdleCompute;
 use branchline_types::{BranchId, DatabaseId, Result, Timestamp};
+use parking_lot::Mutex;
 
 use super::StepRunner;
-use super::replacements::{Fault, ServerFailures, abandon_lost_successor, replace_compute};
+use super::replacements::{abandon_lost_successor, replace_lost_server};
 use crate::api::SwapCompute;
 use crate::controller::Controller;
+use crate::liveness::{FleetSize, MoveLimits, Symptom, observe_cluster, observe_server};
 use crate::placement::Priority;
 use crate::request::RequestId;
 use crate::resources::CacheDemand;
@@ -36,7 +38,7 @@ pub struct ComputeReconciler {
     test_branch_moves: StepRunner<BranchId>,
     swaps: StepRunner<BranchId>,
     route_changes: StepRunner<(DatabaseId, String)>,
-    server_failures: ServerFailures,
+    move_limits: Arc<Mutex<MoveLimits>>,
 }
 
 impl ComputeReconciler {
@@ -49,7 +51,7 @@ impl ComputeReconciler {
             test_branch_moves: StepRunner::new(&controller, "moving a test branch's server", MAX_CONCURRENT_MOVES),
             swaps: StepRunner::new(&controller, "swapping a server", MAX_CONCURRENT_SWAPS),
             route_changes: StepRunner::new(&controller, "completing a route change", MAX_CONCURRENT_ASSIGNMENTS),
-            server_failures: ServerFailures::default(),
+            move_limits: Arc::default(),
             controller,
         }
     }
@@ -66,8 +68,12 @@ impl ComputeReconciler {
         agents.retain(|node| node.is_eligible_for(NodeRole::ComputeAgent));
         let idle_limit =
             self.controller.clock.get_time() - Duration::from_secs(self.controller.config.idle_timeout_seconds);
-        self.server_failures.retain_branches(|branch| self.controller.computes.get_record(branch).is_some());
-        for compute in self.controller.computes.list_records(&()) {
+        let computes = self.controller.computes.list_records(&());
+        let production_count = computes.iter().filter(|compute| production_branches.contains(&compute.branch)).count();
+        let fleet_size = FleetSize { production_count, test_branch_count: computes.len() - production_count };
+        self.move_limits.lock().refill_budget(fleet_size, Instant::now());
+        observe_cluster(&self.controller);
+        for compute in computes {
             let idle_limit = (!production_branches.contains(&compute.branch)).then_some(idle_limit);
             let has_other_agent = agents.iter().any(|agent| agent.name != compute.get_primary().node);
             self.reconcile_compute(compute, idle_limit, has_other_agent);
@@ -93,19 +99,12 @@ impl ComputeReconciler {
         let spec = compute.get_primary();
         let status = self.controller.compute_statuses.get_record(&(branch, spec.id));
         let node = self.controller.nodes.get_record(&spec.node);
-        let is_stopping = node.as_ref().is_some_and(|node| node.faults.contains(&NodeFault::Stopping));
-        let fault = match &status {
-            _ if !node.as_ref().is_some_and(|node| node.is_reachable) => Some(Fault::LostHost),
-            // The status stays until the server has saved its unlogged relations.
-            None => is_stopping.then_some(Fault::StoppingAgent),
-            Some(status) => self.server_failures.find_fault(status, Instant::now()).or_else(|| {
-                let is_starting = matches!(status.state, ComputeState::Starting | ComputeState::Standby { .. })
-                    && !is_stopping
-                    && compute.get_replacement().is_none();
-                (is_starting && self.controller.recent_faults.has_lasting_fault(&spec.node))
-                    .then_some(Fault::FaultyHost)
-            }),
-        };
+        let symptom = observe_server(&self.controller, &compute).symptom;
+        if symptom.is_none()
+            && status.as_ref().is_some_and(|status| matches!(status.state, ComputeState::Running { .. }))
+        {
+            self.move_limits.lock().record_healthy_server(branch, Instant::now());
+        }
         let is_idle =
             status.and_then(|status| status.idle_since).zip(idle_limit).is_some_and(|(since, limit)| since < limit);
 
@@ -114,16 +113,20 @@ impl ComputeReconciler {
             && spec.is_test_branch
             && CacheDemand::is_larger_for_production(&self.controller, branch);
 
-        if is_idle && compute.get_replacement().is_none() && fault.is_none() {
+        if is_idle && compute.get_replacement().is_none() && symptom.is_none() {
             self.idle_stops
                 .start_step(branch, |controller| async move { stop_idle_compute(&controller, &compute).await });
-        } else if let Some(fault) = fault.filter(|_| has_other_agent) {
-            let runner = match fault {
+        } else if let Some(symptom) = symptom.filter(|_| has_other_agent) {
+            let runner = match symptom {
                 _ if spec.is_test_branch => &self.test_branch_moves,
-                Fault::LostHost | Fault::StoppingAgent => &self.failovers,
+                Symptom::SilentHost | Symptom::StoppedAgent => &self.failovers,
                 _ => &self.comparisons,
             };
-            runner.start_step(branch, |controller| async move { replace_compute(&controller, &compute, fault).await });
+            let limits = self.move_limits.clone();
+            runner.start_step(
+                branch,
+                |controller| async move { replace_lost_server(&controller, &limits, &compute).await },
+            );
         } else if compute.get_replacement().is_some_and(|new| !self.controller.is_reachable(&new.spec.node)) {
             self.failovers
                 .start_step(branch, |controller| async move { abandon_lost_successor(&controller, &compute).await });

@@ -28,7 +28,6 @@ use tokio::sync::Semaphore;
 
 pub use self::garbage_collection::collect_garbage;
 use self::leader::Leadership;
-pub use self::replacements::confirm_lost_host;
 use crate::controller::Controller;
 use crate::storage_size::refresh_storage_sizes;
 
@@ -102,7 +101,8 @@ impl PassSchedule {
     fn start_pass_if_due(&mut self, controller: &Controller, now: Instant) -> bool {
         let nodes = controller.nodes.list_records(&());
         let statuses = controller.compute_statuses.list_records(&());
-        let fault_revisions = statuses.iter().filter(|status| status.is_faulty()).map(|status| status.revision);
+        let fault_revisions =
+            statuses.iter().filter(|status| status.is_faulty() || status.is_stalled).map(|status| status.revision);
         let revision = nodes.iter().map(|node| node.revision).chain(fault_revisions).max().unwrap_or(0);
         if std::mem::replace(&mut self.latest_revision, revision) != revision {
             self.changed_at = now;

@@ -9,9 +9,9 @@ use branchline_metadata::{Transaction, Versioned};
 use branchline_types::{BranchId, ComputeId, NodeName, Result};
 
 use super::StepRunner;
-use super::replacements::{MAX_COMPARED_HOSTS, find_storage_fault};
 use crate::controller::Controller;
 use crate::endpoints::WRITES_ENDPOINT;
+use crate::liveness::find_storage_fault;
 use crate::placement::{self, Priority};
 use crate::resources::CacheDemand;
 use crate::standbys::find_usable_standby;
@@ -20,6 +20,7 @@ use crate::standbys::find_usable_standby;
 const FAULT_TIMEOUT: Duration = Duration::from_secs(10);
 /// Each placement then sees the previous ones.
 const MAX_CONCURRENT_CHANGES: usize = 1;
+const MAX_PROBED_HOSTS: usize = 4;
 
 enum StandbyChange {
     Remove,
@@ -78,7 +79,7 @@ async fn find_other_host(controller: &Controller, current: &ComputeRecord) -> Op
     let demand = CacheDemand::from_branch(controller, current.branch, false);
     let mut hosts = placement::rank_agents(controller, Priority::Production, demand, None, &[]).ok()?;
     hosts.retain(|host| current.iterate_specs().all(|spec| spec.node != *host));
-    for host in hosts.into_iter().take(MAX_COMPARED_HOSTS) {
+    for host in hosts.into_iter().take(MAX_PROBED_HOSTS) {
         if find_storage_fault(controller, current.branch, &host).await == Ok(None) {
             return Some(host);
         }

@@ -128,7 +128,7 @@ async fn wait_for_swappable_server(
         {
             return Err(Error::refused("another swap of this branch is in progress"));
         }
-        let state = confirm_primary_state(controller, &current).await?;
+        let state = confirm_primary_state(controller, &current, is_forced).await?;
         let status = controller.compute_statuses.get_record(&(branch, current.get_primary().id));
         let has_failed = status.is_some_and(|status| status.is_faulty());
         let is_overdue = Instant::now() >= start_deadline;
@@ -194,40 +194,62 @@ async fn check_agent(controller: &Controller, name: &str) -> Result<NodeName> {
     Ok(node.value.name)
 }
 
-/// An `Unresponsive` server is replaced without a drain, which ends its open transactions. So a failed call is repeated
-/// while the controllers' probes still reach the node.
-async fn probe_primary(controller: &Controller, primary: &ComputeSpec) -> Result<PrimaryState> {
+/// Returns `None` if the agent does not answer. A failed call is repeated while the controllers' probes still reach it.
+async fn probe_primary(controller: &Controller, primary: &ComputeSpec) -> Result<Option<PrimaryState>> {
     let send_probe = || async {
         if !controller.is_reachable(&primary.node) {
-            return Ok(PrimaryState::Unresponsive);
+            return Ok(None);
         }
-        controller.call_node(&primary.node, &ProbePrimary { compute: primary.id }, PROBE_TIMEOUT).await
+        controller.call_node(&primary.node, &ProbePrimary { compute: primary.id }, PROBE_TIMEOUT).await.map(Some)
     };
     // This controller's link can have returned just before the first check, so only a second failure is the server's.
     for _ in 0..2 {
         match retry_until_timeout(PROBE_TIMEOUT, send_probe).await {
-            Err(_) => computes::check_own_link(controller, &primary.node).await?,
+            Err(_) => crate::liveness::check_own_link(controller, &primary.node).await?,
             state => return state,
         }
     }
-    Ok(PrimaryState::Unresponsive)
+    Ok(None)
 }
 
-/// Gives a host that misses probes the same grace period as healing does.
-async fn confirm_primary_state(controller: &Controller, current: &ComputeRecord) -> Result<PrimaryState> {
+/// An `Unresponsive` server is replaced without a drain, which ends its open transactions. So a server whose agent does
+/// not answer must be lost, as for healing, unless the swap `is_forced`.
+async fn confirm_primary_state(
+    controller: &Controller,
+    current: &ComputeRecord,
+    is_forced: bool,
+) -> Result<PrimaryState> {
+    const POLL_INTERVAL: Duration = Duration::from_millis(200);
+    let wait_duration = Duration::from_secs(if is_forced { 1 } else { 20 });
+    let deadline = Instant::now() + wait_duration;
     loop {
-        let state = probe_primary(controller, current.get_primary()).await?;
-        if controller.is_reachable(&current.get_primary().node)
-            || crate::reconcile::confirm_lost_host(controller, current).await
-        {
+        if let Some(state) = probe_primary(controller, current.get_primary()).await? {
             return Ok(state);
         }
+        let is_overdue = Instant::now() >= deadline;
+        // A successor's lease says nothing about this server. The caller's transaction then fails, and is built again.
+        let latest = controller.metadata.get_record::<ComputeRecord>(&current.branch).await?;
+        let is_replaced = latest.is_none_or(|latest| latest.get_primary() != current.get_primary());
+        if is_replaced
+            || (is_overdue && is_forced)
+            || crate::liveness::assess_server(controller, current).await?.liveness.is_lost()
+        {
+            return Ok(PrimaryState::Unresponsive);
+        }
+        if is_overdue {
+            return Err(Error::refused(format!(
+                "{} has not answered for {wait_duration:?}, but its server may still have clients; pass --force to \
+                 restart it as after a crash",
+                current.get_primary().node
+            )));
+        }
+        tokio::time::sleep(POLL_INTERVAL).await;
     }
 }
 
 /// Such a replacement serves clients before etcd names it, so removing it would be a crash.
 async fn holds_handover(controller: &Controller, replacement: &ComputeSpec) -> Result<bool> {
-    Ok(matches!(probe_primary(controller, replacement).await?, PrimaryState::Serving | PrimaryState::Switching))
+    Ok(matches!(probe_primary(controller, replacement).await?, Some(PrimaryState::Serving | PrimaryState::Switching)))
 }
 
 async fn prepare_primary(controller: &Controller, current: &ComputeRecord) {
@@ -264,7 +286,7 @@ pub async fn clean_up_swaps(controller: &Controller) -> Result<()> {
         let is_reading = |compute: &ComputeRecord| {
             let is_assigned = compute.iterate_specs().any(|spec| spec.id == pin.holder);
             compute.get_primary().id != pin.holder
-                && (is_assigned || node.is_some_and(|node| controller.may_be_running(&node)))
+                && (is_assigned || node.is_some_and(|node| !controller.get_liveness(&node.name).is_lost()))
         };
         if !compute.as_deref().is_some_and(is_reading) {
             let key = (pin.branch, pin.holder);

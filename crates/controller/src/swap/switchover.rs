@@ -93,7 +93,7 @@ impl Switchover<'_> {
                     "the swap was abandoned, because the server was stopped or replaced meanwhile",
                 ));
             };
-            let state = confirm_primary_state(self.controller, record).await?;
+            let state = confirm_primary_state(self.controller, record, self.is_forced).await?;
             // An earlier try of this request is in its pause.
             if state == PrimaryState::Switching {
                 sleep(RETRY_DELAY).await;

@@ -108,6 +108,7 @@ pub async fn assign_server(metadata: &Metadata, branch: BranchId, server: Server
         node: primary.node.clone(),
         state,
         is_queued: false,
+        is_stalled: false,
         idle_since: None,
         backpressure: None,
         storage_fault: None,

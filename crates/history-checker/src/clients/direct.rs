@@ -36,6 +36,15 @@ impl Clients {
             .map_err(|_| ClientError::new("no_server", "main has no server"))
     }
 
+    pub async fn connect_directly(&self, server: &Server) -> Result<Connection, ClientError> {
+        let connection = Connection::connect_to_uri(&server.direct_uri, &self.direct_tls).await?;
+        // Another branch's server can have reused the port.
+        if connection.read_postmaster_pid().await? != server.pid {
+            return Err(ClientError::new("connection", "another server listens on the port"));
+        }
+        Ok(connection)
+    }
+
     /// Starts clients on each new server of `main`.
     pub async fn run_direct_clients(self: Arc<Self>, mut random: StdRng) {
         let mut tasks = JoinSet::new();
@@ -86,12 +95,7 @@ impl DirectClient {
     }
 
     async fn open_session(&self) -> Result<Session, ClientError> {
-        let connection = Connection::connect_to_uri(&self.server.direct_uri, &self.clients.direct_tls).await?;
-        // Another branch's server can have reused the port.
-        if connection.read_postmaster_pid().await? != self.server.pid {
-            return Err(ClientError::new("connection", "another server listens on the port"));
-        }
-        connection.prepare_session().await
+        self.clients.connect_directly(&self.server).await?.prepare_session().await
     }
 
     async fn run_session(&mut self, session: &Session, activity: Activity) {

@@ -13,6 +13,8 @@ pub enum FaultKind {
     PauseAgent,
     /// Pauses the agent too briefly for a failover, and branches at a time when commits are in flight
     StallCommits,
+    /// Confines the host to one core, and saturates it with CPU-bound backends
+    OverloadHost,
     /// Sends SIGTERM to the host's agent
     RestartHost,
     EraseHost,
@@ -178,6 +180,7 @@ impl FaultKind {
         matches!(
             self,
             SwapServer
+                | OverloadHost
                 | KillLogServer
                 | PauseLogServer
                 | RestartLogServer

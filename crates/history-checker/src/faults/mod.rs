@@ -12,6 +12,7 @@ mod log_tail;
 mod maintenance;
 mod network;
 mod nodes;
+mod overload;
 mod proxy;
 mod standby;
 mod swap;
@@ -97,6 +98,7 @@ impl Injector<'_> {
             | FaultKind::CutObjectStoreLink => self.cut_single_link(kind, &server).await?,
             FaultKind::FailQuorumFsyncs => self.fail_quorum_fsyncs().await?,
             FaultKind::StallCommits => self.stall_commits(&server).await?,
+            FaultKind::OverloadHost => self.overload_host(&server).await?,
             FaultKind::InterruptSplit => self.interrupt_split().await?,
             FaultKind::DrainNode => self.drain_node(&server).await?,
             FaultKind::CombineFaults => self.combine_faults(&server, unreliable_log_server).await?,
@@ -287,6 +289,7 @@ impl Injector<'_> {
             | DrainNode
             | CombineFaults
             | StallCommits
+            | OverloadHost
             | CorruptHostWal
             | KillStandby
             | PauseStandby

@@ -120,10 +120,15 @@ impl LogClient {
 
     /// Returns an upper bound of the time that is left of the writer's lease. It is zero if `log` has no open epoch.
     pub async fn get_remaining_lease(&self, log: &LogRecord) -> Result<Duration> {
-        let Some(epoch) = log.get_open_epoch() else { return Ok(Duration::ZERO) };
+        Ok(self.survey_writer(log).await?.0)
+    }
+
+    /// Like `get_remaining_lease`, and also returns a position that advances whenever the writer commits.
+    pub async fn survey_writer(&self, log: &LogRecord) -> Result<(Duration, Lsn)> {
+        let Some(epoch) = log.get_open_epoch() else { return Ok((Duration::ZERO, log.get_closed_end().lsn)) };
         let survey = self.create_recoverer(log.branch, epoch).survey_replicas(false).await;
         survey.check_quorum()?;
-        Ok(survey.get_lease_expiry().get_duration_since(BootTime::now()))
+        Ok((survey.get_lease_expiry().get_duration_since(BootTime::now()), survey.get_commit_lsn()))
     }
 
     /// Ensures that every later commit has a commit time after `time`, by closing the epoch and raising the time floor.

@@ -191,9 +191,12 @@ pub struct ComputeStatusRecord {
     pub id: ComputeId,
     pub node: NodeName,
     pub state: ComputeState,
-    /// The server of a test branch waits for other starts on its host.
+    /// The server waits for other starts on its host.
     #[serde(default)]
     pub is_queued: bool,
+    /// The server's start has stopped making progress.
+    #[serde(default)]
+    pub is_stalled: bool,
     /// The time since which a running server has had no client connection. It is updated every few seconds.
     pub idle_since: Option<Timestamp>,
     /// Why the agent limits the WAL rate of a running server, while it does.

@@ -38,7 +38,14 @@ define_call!(WriteTimeBarrier => ());
 pub struct FindStorageFault {
     pub page_servers: BTreeSet<NodeName>,
 }
-define_call!(FindStorageFault => Option<String>);
+define_call!(FindStorageFault => Option<StorageFault>);
+
+#[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StorageFault {
+    pub description: String,
+    /// The storage accepts no connection from the host, or the disk has stopped. A timeout alone can be overload.
+    pub is_cut_off: bool,
+}
 
 /// Returns a role's SCRAM verifier, or `None` if the role does not exist or has none.
 #[derive(Debug, Serialize, Deserialize)]

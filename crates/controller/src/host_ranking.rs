@@ -1,0 +1,37 @@
+//! Orders compute hosts for a new server. It performs no I/O.
+
+/// A host with this many starts in progress delays further ones.
+const BUSY_START_COUNT: usize = 8;
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct HostState {
+    pub server_count: usize,
+    /// Those of its servers that do not run yet.
+    pub start_count: usize,
+    /// Its disk, or its link to the object store, keeps failing.
+    pub has_lasting_fault: bool,
+    /// The server is leaving this host, or competes with one on it.
+    pub is_avoided: bool,
+    /// Any other current or recent fault. Overload can be its cause.
+    pub has_recent_fault: bool,
+    pub lacks_memory: bool,
+}
+
+impl HostState {
+    /// The lowest is the best.
+    fn get_rank(self) -> impl Ord {
+        let load = self.server_count + self.start_count;
+        (self.has_lasting_fault, self.is_avoided, self.has_recent_fault, self.lacks_memory, load)
+    }
+}
+
+/// Puts the best host first, and keeps the order of equal ones.
+///
+/// A recent fault counts only while the best host has few starts. Otherwise all servers of a lost host would go to the one
+/// host that has had no fault, and overload it. A start counts as a second server, which spreads them further.
+pub fn sort_hosts<N>(hosts: &mut [(N, HostState)]) {
+    hosts.sort_by_key(|(_, host)| host.get_rank());
+    if hosts.first().is_some_and(|(_, host)| host.start_count >= BUSY_START_COUNT) {
+        hosts.sort_by_key(|(_, host)| HostState { has_recent_fault: false, ..*host }.get_rank());
+    }
+}

@@ -1,0 +1,204 @@
+//! Decides whether a node or a server is alive (journal/failure-detection.md).
+//!
+//! The invariant: slowness alone never ends a server that renews its lease and makes progress. [`decide_liveness`] is
+//! the only function that declares anything lost. It, `history` and `move_limits` perform no I/O, and `observer` collects
+//! their evidence.
+
+mod history;
+mod move_limits;
+mod observer;
+mod shared_probes;
+#[cfg(test)]
+mod simulation;
+mod storage_comparison;
+
+use std::time::Duration;
+
+use branchline_rpc::calls::gateway::HostPath;
+
+pub use self::move_limits::{FleetSize, MoveLimits};
+pub use self::observer::{Observer, assess_server, check_own_link, fetch_lease, observe_cluster, observe_server};
+pub use self::storage_comparison::{compare_hosts, find_storage_fault};
+
+/// A node, or a server with a symptom, that shows no progress for this long is hung.
+const HANG_TIMEOUT: Duration = Duration::from_secs(10);
+/// A server that cannot start for this long moves, because its host's disk may be full or faulty.
+const START_FAILURE_TIMEOUT: Duration = Duration::from_secs(1);
+/// It is longer, because such a server still has its connections and its cache, and the log servers may be at fault.
+const LEASE_LOSS_TIMEOUT: Duration = Duration::from_secs(10);
+/// A congested link can fail new connections while open ones still commit.
+const DISCONNECTED_IDLE_TIMEOUT: Duration = Duration::from_millis(500);
+/// How long a symptom must last while most hosts have one. The likely cause is then shared, and moves would add load.
+const WIDESPREAD_FAULT_TIMEOUT: Duration = Duration::from_secs(30);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Liveness {
+    Alive,
+    /// It may only be slow, and return with its connections. It gets no new work, and keeps what it has.
+    Suspect,
+    /// The leader reaches the node and this controller does not, so this one must not judge it.
+    Unobservable,
+    Lost(LossCause),
+}
+
+impl Liveness {
+    pub fn is_lost(self) -> bool {
+        matches!(self, Self::Lost(_))
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum LossCause {
+    /// The node is not registered, or no gateway can connect to its host.
+    Disconnected,
+    StoppedAgent,
+    /// The host has no path to storage that another host reaches, or its disk has stopped.
+    CutOffStorage,
+    ExpiredLease,
+    /// The node answers nobody.
+    HungNode,
+    /// Storage that answers another host accepts this host's connections, and does not answer it.
+    SilentStorage,
+    StalledStart,
+    FailedStart,
+}
+
+impl LossCause {
+    /// True if overload cannot produce the same evidence. Such a loss is healed without a pause, backoff or budget.
+    pub fn is_independent_of_load(self) -> bool {
+        matches!(self, Self::Disconnected | Self::StoppedAgent | Self::CutOffStorage)
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum NodeEvidence {
+    Unregistered,
+    /// The node answers the leader's probes.
+    Answers,
+    /// The same, but calls of this controller, which is not the leader, keep failing.
+    AnswersOnlyLeader,
+    /// The node fails the leader's probes. The duration is how long it has failed this controller's.
+    Silent(Duration),
+}
+
+/// What etcd's records show to be wrong with a server.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Symptom {
+    SilentHost,
+    /// The agent is about to exit, and has stopped the server or will never start it.
+    StoppedAgent,
+    /// The agent's probes of storage fail.
+    StorageFault,
+    NoLease,
+    FailedStart,
+    /// The start makes no progress, on a host whose disk, or link to the object store, keeps failing.
+    StalledStart,
+}
+
+/// According to a quorum of log servers.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Lease {
+    Renewed,
+    /// A renewal is overdue.
+    Lapsing,
+    Expired,
+}
+
+impl Lease {
+    pub fn from_remaining_duration(remaining: Duration) -> Self {
+        match remaining {
+            Duration::ZERO => Self::Expired,
+            _ if remaining <= branchline_log::LEASE_DURATION / 2 => Self::Lapsing,
+            _ => Self::Renewed,
+        }
+    }
+}
+
+/// A storage fault that other hosts lack.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum OwnStorageFault {
+    CutOff,
+    /// Probes only time out.
+    Silent,
+}
+
+/// A `None` is a probe that was not sent, or had no result.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct ServerEvidence {
+    pub symptom: Option<Symptom>,
+    /// How long `symptom` has lasted without a break.
+    pub symptom_duration: Duration,
+    /// Most compute hosts look faulty.
+    pub is_fault_widespread: bool,
+    pub lease: Option<Lease>,
+    /// How long the log's committed position was seen not to advance, during `symptom`.
+    pub idle_duration: Duration,
+    /// The server is starting, so it may have no lease yet, and another server of its host renews one.
+    pub starts_beside_live_server: bool,
+    /// The best path from any gateway to the host.
+    pub host_path: Option<HostPath>,
+    pub own_storage_fault: Option<OwnStorageFault>,
+}
+
+pub struct HostSummary {
+    pub is_reachable: bool,
+    pub has_servers: bool,
+    /// One of its servers has a storage fault, or no lease.
+    pub reports_fault: bool,
+}
+
+/// Tells whether most compute hosts look faulty. An unreachable host without servers, such as a retired one, is ignored.
+fn is_fault_widespread(hosts: impl Iterator<Item = HostSummary>) -> bool {
+    let hosts = hosts.filter(|host| host.is_reachable || host.has_servers);
+    hosts.map(|host| if host.is_reachable && !host.reports_fault { -1 } else { 1 }).sum::<isize>() > 0
+}
+
+/// Decides for a server on the node if there is `server`, and otherwise for the node itself.
+pub fn decide_liveness(node: NodeEvidence, server: Option<&ServerEvidence>) -> Liveness {
+    let cause = match (node, server) {
+        (NodeEvidence::Unregistered, _) => return Liveness::Lost(LossCause::Disconnected),
+        (NodeEvidence::AnswersOnlyLeader, _) => return Liveness::Unobservable,
+        (NodeEvidence::Answers, None | Some(ServerEvidence { symptom: None, .. })) => return Liveness::Alive,
+        (NodeEvidence::Answers, Some(server)) => find_reported_loss(server),
+        (NodeEvidence::Silent(duration), None) => (duration >= HANG_TIMEOUT).then_some(LossCause::HungNode),
+        (NodeEvidence::Silent(_), Some(server)) => find_silent_loss(server),
+    };
+    let is_paused =
+        server.is_some_and(|server| server.is_fault_widespread && server.symptom_duration < WIDESPREAD_FAULT_TIMEOUT);
+    cause.filter(|cause| cause.is_independent_of_load() || !is_paused).map_or(Liveness::Suspect, Liveness::Lost)
+}
+
+/// For a server whose agent fails the leader's probes.
+fn find_silent_loss(server: &ServerEvidence) -> Option<LossCause> {
+    let is_overdue = server.symptom_duration >= HANG_TIMEOUT;
+    match (server.host_path, server.lease) {
+        (Some(HostPath::Disconnected), Some(Lease::Renewed)) => {
+            // Background jobs can advance the log of a server that no client reaches.
+            (server.idle_duration >= DISCONNECTED_IDLE_TIMEOUT || is_overdue).then_some(LossCause::Disconnected)
+        }
+        (Some(HostPath::Disconnected), _) => Some(LossCause::Disconnected),
+        (_, Some(Lease::Expired)) => {
+            (!server.starts_beside_live_server || is_overdue).then_some(LossCause::ExpiredLease)
+        }
+        (Some(HostPath::AcceptsConnections), _) => {
+            (server.idle_duration >= HANG_TIMEOUT).then_some(LossCause::HungNode)
+        }
+        (Some(HostPath::Answers) | None, _) => None,
+    }
+}
+
+/// For a server whose agent answers, and so keeps its status current.
+fn find_reported_loss(server: &ServerEvidence) -> Option<LossCause> {
+    match server.symptom? {
+        Symptom::SilentHost => None,
+        Symptom::StoppedAgent => Some(LossCause::StoppedAgent),
+        Symptom::StorageFault => match server.own_storage_fault? {
+            OwnStorageFault::CutOff => Some(LossCause::CutOffStorage),
+            OwnStorageFault::Silent if server.lease == Some(Lease::Expired) => Some(LossCause::ExpiredLease),
+            OwnStorageFault::Silent => (server.idle_duration >= HANG_TIMEOUT).then_some(LossCause::SilentStorage),
+        },
+        Symptom::NoLease => (server.symptom_duration > LEASE_LOSS_TIMEOUT).then_some(LossCause::ExpiredLease),
+        Symptom::FailedStart => (server.symptom_duration > START_FAILURE_TIMEOUT).then_some(LossCause::FailedStart),
+        Symptom::StalledStart => Some(LossCause::StalledStart),
+    }
+}

@@ -1,0 +1,218 @@
+//! Collects the evidence for `decide_liveness` from the caches, the log servers, the gateways and the agents.
+
+use std::collections::HashSet;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::{Duration, Instant};
+
+use branchline_metadata::records::{
+    ComputeRecord, ComputeState, ComputeStatusRecord, LeaderRecord, LogRecord, NodeFault, NodeRole,
+};
+use branchline_rpc::calls::ProbeNode;
+use branchline_rpc::calls::gateway::{HostPath, ProbeHostPath};
+use branchline_types::{BranchId, Error, Lsn, NodeName, Result};
+use futures::future::{OptionFuture, join_all};
+use parking_lot::Mutex;
+use rand::seq::IndexedRandom;
+use tokio::time::{sleep, timeout};
+
+use super::history::SymptomHistory;
+use super::shared_probes::SharedProbes;
+use super::storage_comparison::{Comparison, ComparisonKey, compare_hosts};
+use super::{
+    HostSummary, Lease, Liveness, NodeEvidence, ServerEvidence, Symptom, decide_liveness, is_fault_widespread,
+};
+use crate::controller::Controller;
+
+const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
+/// Covers the election of another leader, whose probes then need the failure timeout.
+const ELECTION_TIMEOUT: Duration = Duration::from_secs(3);
+
+#[derive(Default)]
+pub struct Observer {
+    history: Mutex<SymptomHistory>,
+    /// As of the last `observe_cluster`.
+    is_fault_widespread: AtomicBool,
+    host_paths: SharedProbes<NodeName, Option<HostPath>>,
+    pub(super) comparisons: SharedProbes<ComparisonKey, Result<Comparison>>,
+}
+
+impl Controller {
+    fn get_node_evidence(&self, name: &NodeName) -> NodeEvidence {
+        match self.nodes.get_record(name) {
+            None => NodeEvidence::Unregistered,
+            Some(node) if node.is_reachable => NodeEvidence::Answers,
+            Some(_) => NodeEvidence::Silent(self.clock.get_silence_duration(name)),
+        }
+    }
+
+    pub fn get_liveness(&self, name: &NodeName) -> Liveness {
+        decide_liveness(self.get_node_evidence(name), None)
+    }
+
+    pub fn is_reachable(&self, name: &NodeName) -> bool {
+        self.get_liveness(name) == Liveness::Alive
+    }
+}
+
+/// Call it before restarting a server whose agent `node` has failed a call. It returns `Unavailable`, on which clients try
+/// the next controller, if the node is `Unobservable`.
+pub async fn check_own_link(controller: &Controller, node: &NodeName) -> Result<()> {
+    let is_leader = async || {
+        let leader = controller.metadata.get_record::<LeaderRecord>(&()).await?;
+        Result::<_>::Ok(leader.is_some_and(|leader| leader.controller == controller.context.name))
+    };
+    let wait_for_failure = controller.nodes.wait_until(|_| (!controller.is_reachable(node)).then_some(()));
+    let failure_timeout = Duration::from_millis(controller.config.failure_timeout_millis);
+    let answers_only_leader = controller.is_reachable(node)
+        && !is_leader().await?
+        && controller.call_node(node, &ProbeNode, PROBE_TIMEOUT).await.is_err()
+        && timeout(ELECTION_TIMEOUT + failure_timeout, wait_for_failure).await.is_err();
+    let evidence =
+        if answers_only_leader { NodeEvidence::AnswersOnlyLeader } else { controller.get_node_evidence(node) };
+    match decide_liveness(evidence, None) {
+        Liveness::Unobservable => Err(Error::unavailable(format!(
+            "{} cannot reach {node}, but the leading controller can",
+            controller.context.name
+        ))),
+        _ => Ok(()),
+    }
+}
+
+/// The leader calls it before each pass over the servers.
+pub fn observe_cluster(controller: &Controller) {
+    let computes = controller.computes.list_records(&());
+    let (mut used_hosts, mut reporting_hosts) = (HashSet::new(), HashSet::new());
+    for compute in &computes {
+        let primary = compute.get_primary();
+        used_hosts.insert(&primary.node);
+        let status = controller.compute_statuses.get_record(&(compute.branch, primary.id));
+        if status.is_some_and(|status| status.storage_fault.is_some() || status.state == ComputeState::WithoutLease) {
+            reporting_hosts.insert(&primary.node);
+        }
+    }
+    let nodes = controller.nodes.list_records(&());
+    let hosts = nodes.iter().filter(|node| node.role == NodeRole::ComputeAgent).map(|node| HostSummary {
+        is_reachable: node.is_reachable,
+        has_servers: used_hosts.contains(&node.name),
+        reports_fault: reporting_hosts.contains(&node.name),
+    });
+    controller.observer.is_fault_widespread.store(is_fault_widespread(hosts), Ordering::Relaxed);
+    controller.observer.history.lock().remove_unobserved_servers(Instant::now());
+}
+
+fn find_symptom(controller: &Controller, compute: &ComputeRecord) -> Option<Symptom> {
+    let primary = compute.get_primary();
+    let Some(node) = controller.nodes.get_record(&primary.node).filter(|node| node.is_reachable) else {
+        return Some(Symptom::SilentHost);
+    };
+    let is_stopping = node.faults.contains(&NodeFault::Stopping);
+    // The status stays until the server has saved its unlogged relations.
+    let Some(status) = controller.compute_statuses.get_record(&(compute.branch, primary.id)) else {
+        return is_stopping.then_some(Symptom::StoppedAgent);
+    };
+    let is_stalled = status.is_stalled && !is_stopping && compute.get_replacement().is_none();
+    match status.state {
+        _ if status.storage_fault.is_some() => Some(Symptom::StorageFault),
+        ComputeState::WithoutLease => Some(Symptom::NoLease),
+        ComputeState::Failed { .. } => Some(Symptom::FailedStart),
+        _ => (is_stalled && controller.recent_faults.has_lasting_fault(&primary.node)).then_some(Symptom::StalledStart),
+    }
+}
+
+/// Records the symptom of the primary of `compute`, and returns the evidence that needs no I/O.
+pub fn observe_server(controller: &Controller, compute: &ComputeRecord) -> ServerEvidence {
+    let (observer, symptom) = (&controller.observer, find_symptom(controller, compute));
+    ServerEvidence {
+        symptom,
+        symptom_duration: observer.history.lock().record_symptom(compute.get_primary().id, symptom, Instant::now()),
+        is_fault_widespread: observer.is_fault_widespread.load(Ordering::Relaxed),
+        ..ServerEvidence::default()
+    }
+}
+
+/// Returns what is left of the branch's lease, and its committed position.
+pub async fn fetch_lease(controller: &Controller, branch: BranchId) -> Result<(Duration, Lsn)> {
+    let log = controller.metadata.get_required::<LogRecord>(&branch).await?;
+    controller.log.survey_writer(&log).await
+}
+
+async fn try_fetch_lease(controller: &Controller, branch: BranchId) -> Option<(Duration, Lsn)> {
+    timeout(PROBE_TIMEOUT, fetch_lease(controller, branch)).await.ok()?.ok()
+}
+
+async fn starts_beside_live_server(controller: &Controller, compute: &ComputeRecord) -> bool {
+    let primary = compute.get_primary();
+    let status = controller.compute_statuses.get_record(&(compute.branch, primary.id));
+    if status.is_some_and(|status| status.state != ComputeState::Starting) {
+        return false;
+    }
+    let is_neighbor = |status: &ComputeStatusRecord| {
+        status.node == primary.node && matches!(status.state, ComputeState::Running { .. })
+    };
+    let mut neighbors = controller.compute_statuses.list_records(&());
+    neighbors.retain(|status| is_neighbor(status));
+    let Some(branch) = neighbors.choose(&mut rand::rng()).map(|status| status.branch) else { return false };
+    try_fetch_lease(controller, branch).await.is_some_and(|(remaining, _)| !remaining.is_zero())
+}
+
+/// The result is `None` if no gateway answers.
+fn start_path_probe(controller: &Controller, host: &NodeName) -> impl Future<Output = Option<HostPath>> + use<> {
+    controller.observer.host_paths.start_probe(host.clone(), || {
+        let mut gateways = controller.nodes.list_records(&());
+        gateways.retain(|node| node.role == NodeRole::Gateway && node.is_reachable);
+        let (rpc, call) = (controller.context.rpc.clone(), ProbeHostPath { node: host.clone() });
+        async move {
+            let calls = gateways.iter().map(|gateway| rpc.send_call(&gateway.control_address, &call, PROBE_TIMEOUT));
+            join_all(calls).await.into_iter().flatten().max()
+        }
+    })
+}
+
+pub struct Assessment {
+    pub liveness: Liveness,
+    /// The hosts that reach the server's storage, if they were compared.
+    pub healthy_hosts: Option<Vec<NodeName>>,
+}
+
+/// Decides for the primary of `compute`. It collects evidence only until that proves a loss.
+pub async fn assess_server(controller: &Controller, compute: &ComputeRecord) -> Result<Assessment> {
+    let primary = compute.get_primary();
+    let mut evidence = observe_server(controller, compute);
+    // The host can return while the evidence is collected.
+    let decide =
+        |evidence: &ServerEvidence| decide_liveness(controller.get_node_evidence(&primary.node), Some(evidence));
+    let is_silent = evidence.symptom == Some(Symptom::SilentHost);
+    let mut healthy_hosts = None;
+    if evidence.symptom == Some(Symptom::StorageFault) {
+        let comparison = compare_hosts(controller, compute, true).await?;
+        (evidence.own_storage_fault, healthy_hosts) = (comparison.own_fault, Some(comparison.healthy_hosts));
+    }
+    if decide(&evidence) != Liveness::Suspect || !(is_silent || evidence.own_storage_fault.is_some()) {
+        return Ok(Assessment { liveness: decide(&evidence), healthy_hosts });
+    }
+    let mut path_probe = is_silent.then(|| Box::pin(start_path_probe(controller, &primary.node)));
+    let mut lease_delay = Some(Box::pin(sleep(Duration::ZERO)));
+    evidence.starts_beside_live_server = is_silent && starts_beside_live_server(controller, compute).await;
+    while decide(&evidence) == Liveness::Suspect {
+        // The first lease precedes the path, because a renewed one can outweigh it.
+        let has_lease_result = evidence.lease.is_some() || lease_delay.is_none();
+        tokio::select! {
+            Some(()) = OptionFuture::from(lease_delay.as_mut()) => {
+                let survey = try_fetch_lease(controller, compute.branch).await;
+                evidence.lease = survey.map(|(remaining, _)| Lease::from_remaining_duration(remaining));
+                lease_delay = None;
+                if let Some((remaining, lsn)) = survey {
+                    evidence.idle_duration = controller.observer.history.lock().record_commit(primary.id, lsn, Instant::now());
+                    // A successor must wait for the expiry anyway, so this wait costs a failover no time.
+                    lease_delay = (evidence.lease == Some(Lease::Lapsing)).then(|| Box::pin(sleep(remaining)));
+                }
+            }
+            Some(path) = OptionFuture::from(path_probe.as_mut()), if has_lease_result => {
+                (evidence.host_path, path_probe) = (path, None);
+            }
+            else => break,
+        }
+        evidence.is_fault_widespread = controller.observer.is_fault_widespread.load(Ordering::Relaxed);
+    }
+    Ok(Assessment { liveness: decide(&evidence), healthy_hosts })
+}

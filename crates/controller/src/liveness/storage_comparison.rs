@@ -1,0 +1,115 @@
+//! Finds out whether a host or its storage is at fault, by repeating its probes from other hosts.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use branchline_metadata::records::{ComputeRecord, NodeRecord};
+use branchline_rpc::RpcClient;
+use branchline_rpc::calls::agent::{FindStorageFault, StorageFault};
+use branchline_types::{BranchId, Error, NodeName, Result, ResultExt};
+use futures::future::join_all;
+
+use super::OwnStorageFault;
+use crate::controller::Controller;
+use crate::placement::{self, Priority};
+use crate::resources::CacheDemand;
+
+const STORAGE_CHECK_TIMEOUT: Duration = Duration::from_secs(2);
+/// The least loaded hosts can share the fault, and a whole host's servers need several destinations.
+const MAX_COMPARED_HOSTS: usize = 8;
+
+#[derive(Clone, Default)]
+pub struct Comparison {
+    /// The hosts that reach the server's storage.
+    pub healthy_hosts: Vec<NodeName>,
+    pub own_fault: Option<OwnStorageFault>,
+}
+
+#[derive(Clone, PartialEq, Eq, Hash)]
+pub struct ComparisonKey {
+    suspect_host: Option<NodeName>,
+    other_hosts: BTreeSet<NodeName>,
+    page_servers: BTreeSet<NodeName>,
+}
+
+fn list_page_servers(controller: &Controller, branch: BranchId) -> BTreeSet<NodeName> {
+    let map = controller.shard_maps.get_record(&branch.get_database());
+    map.iter().flat_map(|map| &map.shards).map(|shard| shard.node.clone()).collect()
+}
+
+/// Returns which of the storage nodes of `branch` the agent `node` cannot reach.
+pub async fn find_storage_fault(
+    controller: &Controller,
+    branch: BranchId,
+    node: &NodeName,
+) -> Result<Option<StorageFault>> {
+    let call = FindStorageFault { page_servers: list_page_servers(controller, branch) };
+    controller.call_node(node, &call, STORAGE_CHECK_TIMEOUT).await
+}
+
+/// Probes the storage of `current` from the hosts that its primary would move to, and fails if none reaches it. With
+/// `probes_own_host`, it also probes it from the primary's host.
+pub async fn compare_hosts(
+    controller: &Controller,
+    current: &ComputeRecord,
+    probes_own_host: bool,
+) -> Result<Comparison> {
+    let primary = current.get_primary();
+    // Most comparisons move nothing, so they reserve no capacity.
+    let demand = CacheDemand::from_branch(controller, current.branch, primary.is_test_branch);
+    let mut hosts = placement::rank_agents(controller, Priority::Production, demand, Some(&primary.node), &[])?;
+    if hosts.len() > 1 {
+        hosts.retain(|node| *node != primary.node);
+    }
+    hosts.sort_by_key(|node| current.get_standby().is_none_or(|standby| standby.node != *node));
+    let key = ComparisonKey {
+        suspect_host: probes_own_host.then(|| primary.node.clone()),
+        other_hosts: hosts.into_iter().take(MAX_COMPARED_HOSTS).collect(),
+        page_servers: list_page_servers(controller, current.branch),
+    };
+    let find_node = |name: &NodeName| Some(controller.nodes.get_record(name)?.value.clone());
+    let build_probe = || {
+        let call = FindStorageFault { page_servers: key.page_servers.clone() };
+        let other_hosts = key.other_hosts.iter().filter_map(find_node).collect();
+        run_comparison(controller.context.rpc.clone(), call, key.suspect_host.as_ref().and_then(find_node), other_hosts)
+    };
+    controller.observer.comparisons.start_probe(key.clone(), build_probe).await
+}
+
+/// The other hosts must reach the same storage nodes both before and after `suspect_host` fails to, so that a storage
+/// node's own failure or recovery in between moves nothing.
+async fn run_comparison(
+    rpc: RpcClient,
+    call: FindStorageFault,
+    suspect_host: Option<NodeRecord>,
+    other_hosts: Vec<NodeRecord>,
+) -> Result<Comparison> {
+    let (rpc, call) = (&rpc, &call);
+    let check_host = |host: NodeRecord| async move {
+        match probe_storage(rpc, call, &host).await? {
+            Some(fault) => {
+                Err(Error::unavailable(format!("the server stays; on {} too, {}", host.name, fault.description)))
+            }
+            None => Ok(host),
+        }
+    };
+    // It fails only if every host does.
+    let select_healthy_hosts = |hosts: Vec<NodeRecord>| async move {
+        let results = join_all(hosts.into_iter().map(check_host)).await;
+        let has_healthy_host = results.iter().any(Result::is_ok);
+        results.into_iter().filter(|result| result.is_ok() == has_healthy_host).collect::<Result<Vec<_>>>()
+    };
+    let mut hosts = select_healthy_hosts(other_hosts).await?;
+    let mut own_fault = None;
+    if let Some(suspect_host) = suspect_host
+        && let Some(fault) = probe_storage(rpc, call, &suspect_host).await?
+    {
+        hosts = select_healthy_hosts(hosts).await?;
+        own_fault = Some(if fault.is_cut_off { OwnStorageFault::CutOff } else { OwnStorageFault::Silent });
+    }
+    Ok(Comparison { healthy_hosts: hosts.into_iter().map(|host| host.name).collect(), own_fault })
+}
+
+async fn probe_storage(rpc: &RpcClient, call: &FindStorageFault, host: &NodeRecord) -> Result<Option<StorageFault>> {
+    rpc.send_call(&host.control_address, call, STORAGE_CHECK_TIMEOUT).await.add_context(|| &host.name)
+}

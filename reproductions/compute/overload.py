@@ -1,0 +1,150 @@
+"""Slow hosts keep their servers, and lost ones do not. The load of each case is confined to one or two cores."""
+
+import contextlib
+import os
+import signal
+import threading
+
+import psutil
+
+from reproductions.harness import (
+    assert_equal,
+    assert_true,
+    define_case,
+    send_signal,
+    start_thread,
+    try_statement,
+    wait_until,
+)
+from reproductions.support.databases import FAST_STORAGE_FLAGS, OrderWriters
+from reproductions.support.network import ISOLATED_GROUP_ID, drop_packets, enter_network_namespace, restart_in_group
+from reproductions.support.nodes import wait_until_unreachable
+from reproductions.support.wire import WireClient
+
+BUSY_QUERY = "SELECT count(*) FROM (SELECT generate_series(1, 10000000000)) AS numbers"
+MAX_NICE_VALUE = 19
+
+
+def confine_processes(processes, core):
+    """Threads and children that start later inherit the core."""
+    for process in processes:
+        with contextlib.suppress(psutil.NoSuchProcess):
+            for thread in process.threads():
+                with contextlib.suppress(ProcessLookupError):
+                    os.sched_setaffinity(thread.id, [core])
+
+
+class Tenants:
+    """Databases that each have a writer."""
+
+    def __init__(self, context, cluster, count):
+        self.cluster = cluster
+        names = [f"tenant-{index}" for index in range(count)]
+        self.uris = {name: cluster.create_database(name, "--shards", 1, cache_size="16MB") for name in names}
+        self.writers = {name: OrderWriters(context, uri, 1, think_seconds=0.1) for name, uri in self.uris.items()}
+        self.initial_pids = self.list_server_pids()
+
+    def list_server_pids(self):
+        return [self.cluster.wait_for_compute(f"{name}/main")["pid"] for name in self.uris]
+
+    def assert_commits_continue(self, names, commit_count):
+        expected_counts = {name: len(self.writers[name].acknowledged_ids) + commit_count for name in names}
+
+        def have_committed():
+            return all(len(self.writers[name].acknowledged_ids) >= count for name, count in expected_counts.items())
+
+        assert_true(wait_until(have_committed, 90), f"not all of {names} made {commit_count} commits in 90 s")
+
+    def assert_no_disruption(self):
+        for name, writer in self.writers.items():
+            writer.clients.stop_threads()
+            assert_equal(f"missing IDs of {name}", writer.find_missing_ids(self.uris[name]), [])
+            assert_equal(f"client errors of {name}", writer.clients.failures, [])
+        assert_equal("process IDs of the servers", self.list_server_pids(), self.initial_pids)
+
+
+@define_case(timeout_seconds=180)
+def check_busy_tenant_replaces_no_server(context):
+    """Trigger: 150 backends of one database compete for the only core of both compute hosts. Control: they are idle."""
+    cluster = context.start_cluster(*FAST_STORAGE_FLAGS, "--compute-agents", 2)
+    tenants = Tenants(context, cluster, 4)
+    busy_name, *neighbor_names = tenants.uris
+    connections = [context.open_connection(tenants.uris[busy_name]) for _ in range(150)]
+    backends = [psutil.Process(connection.info.backend_pid) for connection in connections]
+    confine_processes(cluster.list_processes(*cluster.list_nodes("compute-agent")), max(os.sched_getaffinity(0)))
+    busy_connections = connections if context.should_inject_fault else []
+    queries = [start_thread(try_statement, connection, BUSY_QUERY) for connection in busy_connections]
+    try:
+        tenants.assert_commits_continue(neighbor_names, 60)
+        nice_values = {backend.nice() for backend in backends if backend.is_running()}
+    finally:
+        send_signal(backends, signal.SIGINT)
+    sqlstates = {query.result(60).sqlstate for query in queries}
+    tenants.assert_no_disruption()
+    if context.should_inject_fault:
+        assert_equal("outcomes and nice values of the queries", (sqlstates, nice_values), ({"57014"}, {MAX_NICE_VALUE}))
+
+
+@define_case(timeout_seconds=180)
+def check_login_storm_replaces_no_server(context):
+    """Trigger: 600 clients log in to one database at once, on a compute host with one core. Control: 6 do."""
+    cluster = context.start_cluster(*FAST_STORAGE_FLAGS, "--compute-agents", 2)
+    tenants = Tenants(context, cluster, 4)
+    busy_name, *neighbor_names = tenants.uris
+    agent_name = cluster.get_compute(f"{busy_name}/main")["node"]
+    agent, cores = cluster.list_processes(agent_name)[0], os.sched_getaffinity(0)
+    confine_processes(cluster.list_processes(*cluster.list_nodes("compute-agent")), min(cores))
+    barrier = threading.Barrier(600 if context.should_inject_fault else 6)
+
+    def log_in():
+        os.sched_setaffinity(0, [sorted(cores)[len(cores) // 2]])
+        barrier.wait()
+        WireClient(tenants.uris[busy_name], timeout_seconds=90).close()
+
+    logins, connection_counts = [start_thread(log_in) for _ in range(barrier.parties)], []
+
+    def have_logins_ended():
+        ports = [connection.laddr.port for connection in agent.net_connections("tcp4")]
+        connection_counts.append(ports.count(cluster.nodes[agent_name]["control_port"]))
+        return all(login.done() for login in logins)
+
+    assert_true(wait_until(have_logins_ended, 100), "the logins did not end in 100 s")
+    assert_equal("errors of the logins", {str(login.exception()) for login in logins if login.exception()}, set())
+    assert_true(max(connection_counts) < 64, f"the agent had {max(connection_counts)} control connections")
+    tenants.assert_commits_continue(neighbor_names, 3)
+    tenants.assert_no_disruption()
+    return f"max_control_connection_count={max(connection_counts)}"
+
+
+@contextlib.contextmanager
+def isolate_host(context, *roles):
+    """Cut the nodes of roles off from the agent of one tenant, which still reaches the log servers."""
+    context.enter_context(enter_network_namespace())
+    cluster = context.start_cluster(*FAST_STORAGE_FLAGS, "--compute-agents", 2)
+    for name in cluster.list_nodes(*roles):
+        restart_in_group(cluster, name)
+    tenants = Tenants(context, cluster, 1)
+    agent_name = cluster.get_compute("tenant-0/main")["node"]
+    with drop_packets(f"meta skgid {ISOLATED_GROUP_ID} tcp dport {cluster.nodes[agent_name]['control_port']}"):
+        wait_until_unreachable(cluster, agent_name)
+        yield tenants
+
+
+@define_case(timeout_seconds=150)
+def check_server_that_only_controllers_cannot_reach_moves_only_by_a_forced_swap(context):
+    """Trigger: `swap --force` follows 50 commits in the partition. Control: no swap does."""
+    with isolate_host(context, "controller") as tenants:
+        tenants.assert_commits_continue(["tenant-0"], 50)
+        tenants.assert_no_disruption()
+        if context.should_inject_fault:
+            swap = tenants.cluster.run_command("swap", "tenant-0/main", "--force")
+            assert_true(swap.exit_code == 0 and tenants.list_server_pids() != tenants.initial_pids, f"swap: {swap}")
+
+
+@define_case(timeout_seconds=150)
+def check_server_that_no_gateway_reaches_moves_despite_its_lease(context):
+    """Trigger: the gateways lose the host together with the controllers. Control: only the controllers do."""
+    with isolate_host(context, "controller", *(["gateway"] if context.should_inject_fault else [])) as tenants:
+        uri, writer = tenants.uris["tenant-0"], tenants.writers["tenant-0"]
+        assert_equal("missing IDs", writer.find_missing_ids(uri), [])
+        assert_equal("has_moved", tenants.list_server_pids() != tenants.initial_pids, context.should_inject_fault)
