@@ -12,7 +12,7 @@ separate machines to appear.
 |netem on `lo`|Needs root and a kernel module that the test kernel lacks, and slows every other program of the machine|
 |A network namespace, with packets redirected to a TUN device|Exact TCP behavior, but needs root or `/dev/net/tun`, and clients outside the namespace cannot use the URIs|
 |A preloaded `connect`|Misses etcd and MinIO, which are static Go programs|
-|A TCP relay on the advertised addresses (chosen)|No privileges, and URIs work unchanged. It costs two system calls and a wake-up for each message|
+|A TCP relay on the advertised addresses (chosen)|No privileges, and URIs work unchanged. It costs two system calls for each message, and wake-ups|
 
 Nodes already separate their listening address from their advertised one, so only the local cluster's launcher changed.
 Each node advertises a loopback address of its own. The log and the page protocol compress between different addresses,
@@ -22,6 +22,25 @@ A bandwidth limit needs both ends of a connection: warming is bound by the compu
 servers' outgoing ones. Every loopback connection has the source address 127.0.0.1, so the relay finds the opener in
 `/proc`, in a pass every 50 ms. Reading `/proc/net/tcp` and listing all processes made that about 2 s on a busy machine, where
 warming then beat its bound by half. The relay now asks `sock_diag` for the one socket, and visits only the nodes' children.
+
+## The relay's CPU
+
+With a thread for each direction of a connection, a message caused two wake-ups: one at its arrival, and one at its
+deadline. The relay then used two cores for 1,200 TPS.
+
+Each variant forwarded `pgbench -S -M prepared` to a stock server with a round trip of 0.5 ms, on two virtual cores that
+compilers also used. The figures are µs of the relay's CPU for a request and its reply, from three alternating runs of 3 s.
+
+|Variant|One client|200 clients at 2,000 a second|200 clients, 20,000 offered|Replies in that run|
+|---|---|---|---|---|
+|A thread for each direction|284-331|319-337|158-196|16,302-23,879|
+|One `epoll` thread for many connections (chosen)|236-275|211-220|46-62|27,265-37,506|
+|The same, with 42 µs between wake-ups|349-361|205-273|55-68|28,156-35,438|
+|The same, with 83 µs|294-319|190-249|45-62|24,076-37,788|
+
+The event loop gets cheaper with load, because a wake-up then serves several messages. A minimum time between wake-ups was
+expected to gain most, but it adds a wake-up when few messages are in transit, and a busy loop batches without it. The relay
+runs one thread for each six cores. Latencies were dominated by the machine's other load, so the accuracy was not compared.
 
 ## What it does not show
 

@@ -3,9 +3,12 @@
 //! Each node listens on a private loopback address. A relay process listens on the addresses that the node advertises,
 //! and forwards the bytes late. It needs no privileges. journal/link-emulation.md has the alternatives.
 
+mod forwarder;
 mod link;
 mod owners;
 mod relay;
+#[cfg(test)]
+mod tests;
 
 use std::net::Ipv4Addr;
 use std::ops::RangeInclusive;

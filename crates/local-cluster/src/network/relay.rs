@@ -3,6 +3,8 @@
 use std::io;
 use std::net::{Ipv4Addr, SocketAddr, TcpStream};
 use std::path::{Path, PathBuf};
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -11,7 +13,8 @@ use parking_lot::{Mutex, RwLock};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::net::TcpListener;
 
-use super::link::{ConnectionEnd, Direction, Interface};
+use super::forwarder::Forwarder;
+use super::link::{ConnectionEnd, Interface};
 use super::owners::{find_socket_name, list_file_owners};
 use super::{NetworkSpec, SERVER_PORTS};
 use crate::layout::Layout;
@@ -20,9 +23,13 @@ use crate::spec::{ClusterSpec, NodeSpec, Role};
 
 /// New settings and nodes take effect, and a new connection counts against its opener's bandwidth, after this time.
 const RELOAD_INTERVAL: Duration = Duration::from_millis(50);
+/// Fewer threads serve more segments at each wake-up.
+const CORES_PER_FORWARDER: usize = 6;
 
 struct Relay {
-    spec: RwLock<NetworkSpec>,
+    spec: Arc<RwLock<NetworkSpec>>,
+    forwarders: Vec<Arc<Forwarder>>,
+    connection_count: AtomicUsize,
     new_connections: Mutex<Vec<(PathBuf, ConnectionEnd)>>,
 }
 
@@ -44,7 +51,7 @@ pub async fn run_relay(directory: &Path) -> Result<()> {
     let maximum = getrlimit(Resource::Nofile).maximum;
     setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }).map_err(io::Error::from)?;
     let layout = Layout { root: directory.to_owned() };
-    let relay = Arc::new(Relay { spec: RwLock::new(NetworkSpec::generate()), new_connections: Mutex::default() });
+    let relay = Relay::start_threads(NetworkSpec::generate())?;
     let mut interfaces = Vec::<Arc<Interface>>::new();
     while let Some(spec) = ClusterSpec::load(&layout)? {
         let network = spec.network.ok_or_else(|| Error::invalid_input("the cluster has no link settings"))?;
@@ -77,28 +84,39 @@ pub async fn run_relay(directory: &Path) -> Result<()> {
 pub fn start_delayed_link(target: SocketAddr, round_trip_time: Duration) -> io::Result<SocketAddr> {
     let listener = std::net::TcpListener::bind((Ipv4Addr::LOCALHOST, 0))?;
     let address = listener.local_addr()?;
-    let spec = RwLock::new(NetworkSpec { round_trip_time, ..NetworkSpec::generate() });
-    let relay = Arc::new(Relay { spec, new_connections: Mutex::default() });
+    let relay = Relay::start_threads(NetworkSpec { round_trip_time, ..NetworkSpec::generate() })?;
     std::thread::spawn(move || {
         for client in listener.incoming().flatten() {
             let relay = relay.clone();
-            std::thread::spawn(move || relay.relay_connection(&client, target, Arc::default()));
+            std::thread::spawn(move || relay.relay_connection(client, target, Arc::default()));
         }
     });
     Ok(address)
 }
 
 impl Relay {
+    fn start_threads(spec: NetworkSpec) -> io::Result<Arc<Self>> {
+        let spec = Arc::new(RwLock::new(spec));
+        let thread_count = std::thread::available_parallelism()?.get().div_ceil(CORES_PER_FORWARDER);
+        let forwarders = (0..thread_count).map(|_| Forwarder::start_thread(spec.clone())).collect::<io::Result<_>>()?;
+        Ok(Arc::new(Self {
+            spec,
+            forwarders,
+            connection_count: AtomicUsize::new(0),
+            new_connections: Mutex::default(),
+        }))
+    }
+
     async fn accept_connections(self: Arc<Self>, listener: TcpListener, target: SocketAddr, interface: Arc<Interface>) {
         loop {
             let Ok(client) = listener.accept().await.and_then(|(socket, _)| socket.into_std()) else { continue };
             let (relay, interface) = (self.clone(), interface.clone());
-            std::thread::spawn(move || relay.relay_connection(&client, target, interface));
+            std::thread::spawn(move || relay.relay_connection(client, target, interface));
         }
     }
 
-    /// Each direction has a thread, because Tokio's timers resolve only milliseconds.
-    fn relay_connection(&self, client: &TcpStream, target: SocketAddr, interface: Arc<Interface>) -> io::Result<()> {
+    /// It blocks for a round trip, because Tokio's timers resolve only milliseconds.
+    fn relay_connection(&self, client: TcpStream, target: SocketAddr, interface: Arc<Interface>) -> io::Result<()> {
         let client_end = ConnectionEnd::default();
         let server_end = Arc::new(OnceLock::from(interface));
         if let Ok(socket_name) = find_socket_name(client.peer_addr()?, client.local_addr()?) {
@@ -107,15 +125,7 @@ impl Relay {
         let handshake_time = self.spec.read().round_trip_time;
         std::thread::sleep(handshake_time);
         let server = TcpStream::connect(target)?;
-        for socket in [client, &server] {
-            socket.set_nonblocking(false)?;
-            socket.set_nodelay(true)?;
-        }
-        let (spec, client, server) = (&self.spec, (client, &client_end), (&server, &server_end));
-        std::thread::scope(|scope| {
-            scope.spawn(|| Direction { spec, source: client, destination: server }.forward_bytes());
-            Direction { spec, source: server, destination: client }.forward_bytes();
-        });
-        Ok(())
+        let forwarder = &self.forwarders[self.connection_count.fetch_add(1, Relaxed) % self.forwarders.len()];
+        forwarder.add_connection([(client, client_end), (server, server_end)])
     }
 }
