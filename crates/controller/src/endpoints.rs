@@ -146,15 +146,14 @@ pub async fn move_endpoint(
     if endpoint.is_read_only || previous_branch == endpoint.branch {
         return Ok(None);
     }
-    let warning = match get_transfer_id(&endpoint).load_outcome(controller, TRANSFER_STEP).await?.flatten() {
+    let report = match get_transfer_id(&endpoint).load_outcome(controller, TRANSFER_STEP).await?.flatten() {
         Some(Transfer::Reverted(error)) => return Err(error),
-        Some(Transfer::Forced { warning }) => Some(warning),
-        Some(Transfer::Pending(_)) | None => None,
+        Some(Transfer::Completed(report)) => report,
+        Some(Transfer::Pending(_)) | None => Default::default(),
     };
-    Ok(Some(DivergedCommits {
-        warning,
-        ..describe_diverged_commits(controller, previous_branch, endpoint.branch).await.map_err(report_route)?
-    }))
+    let diverged =
+        describe_diverged_commits(controller, previous_branch, endpoint.branch).await.map_err(report_route)?;
+    Ok(Some(diverged.add_report(report)))
 }
 
 /// Makes a forced move from a branch that forks from lost WAL to the ancestor that lost it. Returns `None` for any
@@ -212,8 +211,7 @@ async fn leave_lost_branch(
             source.name, target.name
         );
         let branch = source.value.name;
-        let diverged =
-            DivergedCommits { warning: Some(warning), branch, commit_count: None, disabled_subscriptions: Vec::new() };
+        let diverged = DivergedCommits { warning: Some(warning), branch, ..Default::default() };
         Ok((transaction, Some(diverged)))
     };
     request.commit_once(controller, &format!("leave-{name}"), build_transaction).await
@@ -324,7 +322,7 @@ async fn describe_diverged_commits(
     let result = result.map_err(Error::unavailable).flatten();
     let commit_count = result.inspect_err(|error| tracing::warn!(%error, "cannot count the commits left behind")).ok();
     let disabled_subscriptions = crate::subscriptions::list_disabled_names(controller, current.id).await?;
-    Ok(DivergedCommits { warning: None, branch: previous.name, commit_count, disabled_subscriptions })
+    Ok(DivergedCommits { branch: previous.name, commit_count, disabled_subscriptions, ..Default::default() })
 }
 
 pub async fn complete_route_change(controller: &Controller, endpoint: &Versioned<EndpointRecord>) -> Result<()> {
@@ -420,6 +418,8 @@ async fn end_transfer(
             ended.read_only_branches.clone_from(&transfer.previous_read_only_branches);
             ended.commit_deadline = None;
         } else {
+            // Every node caches the record, and none needs the report.
+            ended.transfer = None;
             ended.last_move_version = ended.version;
             // The branch gets production's commits, so it must not expire once the endpoint has left it. Its logins are
             // production's, so `--restore-logins` must not replace them.

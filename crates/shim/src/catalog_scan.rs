@@ -31,11 +31,11 @@ pub unsafe fn scan_catalog(
 }
 
 /// # Safety
-/// `row` is valid, and its first two columns are OIDs that cannot be null.
-pub unsafe fn read_leading_oids(row: *mut sys::HeapTupleData) -> [Oid; 2] {
+/// `row` is valid, and its first `COUNT` columns have the size of an OID and cannot be null.
+pub unsafe fn read_leading_oids<const COUNT: usize>(row: *mut sys::HeapTupleData) -> [Oid; COUNT] {
     // SAFETY: the caller guarantees it.
     unsafe {
         let header = row.byte_add(sys::TUPLE_HEADER_POINTER_OFFSET).cast::<*const u8>().read();
-        header.add(header.add(sys::HEADER_LENGTH_OFFSET).read().into()).cast::<[Oid; 2]>().read()
+        header.add(header.add(sys::HEADER_LENGTH_OFFSET).read().into()).cast::<[Oid; COUNT]>().read()
     }
 }

@@ -39,7 +39,7 @@ unsafe fn list_inherited_tables(relation: Oid) -> *mut sys::List {
                 ptr::null_mut(),
                 &conditions,
                 |row| {
-                    list = sys::list_append_unique_oid(list, read_leading_oids(row)[1]);
+                    list = sys::list_append_unique_oid(list, read_leading_oids::<2>(row)[1]);
                 },
             );
             next_child = get_element(list, index);

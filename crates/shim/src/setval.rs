@@ -33,7 +33,7 @@ fn run_setval(call: Call) -> usize {
     // SAFETY: the transaction has locked the sequence, which is not temporary.
     unsafe {
         let schema = sys::get_namespace_name(sys::get_rel_namespace(sequence));
-        let name = SequenceName::new(sequence, schema, sys::get_rel_name(sequence));
+        let name = SequenceName::new(sequence, &[schema, sys::get_rel_name(sequence)]);
         // Only a transaction with an XID waits for its WAL.
         if sys::get_rel_persistence(sequence) as u8 == b'p' {
             sys::GetTopTransactionId();

@@ -7,7 +7,7 @@ use std::process::Command;
 use branchline_runtime::{install_postgres, run_command};
 
 const HEADERS: &str = "postgres.h access/genam.h access/relscan.h access/table.h catalog/namespace.h catalog/pg_depend.h utils/inval.h \
-    catalog/pg_constraint.h catalog/pg_enum.h catalog/pg_inherits.h catalog/pg_language.h catalog/pg_namespace.h catalog/pg_proc.h commands/async.h commands/prepare.h commands/sequence.h \
+    catalog/pg_attrdef.h catalog/pg_constraint.h catalog/pg_enum.h catalog/pg_inherits.h catalog/pg_language.h catalog/pg_namespace.h catalog/pg_proc.h commands/async.h commands/prepare.h commands/sequence.h \
     libpq/libpq.h parser/analyze.h parser/parse_type.h parser/parser.h replication/origin.h utils/builtins.h utils/snapmgr.h \
     utils/syscache.h utils/timeout.h postmaster/postmaster.h replication/logicalworker.h \
     replication/slot.h replication/syncrep.h storage/proc.h utils/guc_hooks.h \

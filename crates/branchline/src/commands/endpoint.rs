@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use branchline_controller::api::{DivergedCommits, Endpoint, SetEndpoint};
+use branchline_controller::api::{DivergedCommits, Endpoint, SetEndpoint, UnmatchedSequence};
 use branchline_types::Result;
 use reqwest::Method;
 
@@ -53,11 +53,13 @@ pub async fn describe_diverged_commits(
     database: &str,
     left_behind: &Option<DivergedCommits>,
 ) -> String {
-    let Some(DivergedCommits { warning, branch, commit_count, disabled_subscriptions }) = left_behind else {
+    let Some(diverged @ DivergedCommits { warning, branch, commit_count, disabled_subscriptions, .. }) = left_behind
+    else {
         return String::new();
     };
     let count = commit_count.map_or("unknown".to_owned(), |count| count.to_string());
     let warning = warning.as_ref().map(|warning| format!("\nWarning: {warning}.")).unwrap_or_default();
+    let sequences = format_unmatched_sequences(diverged);
     let subscriptions: String = disabled_subscriptions.iter().map(|name| format_disabled_subscription(name)).collect();
     // The move is complete, so the command succeeds even without this list.
     let endpoints: Vec<Endpoint> = client.get_resource(&["databases", database, "endpoints"]).await.unwrap_or_default();
@@ -70,9 +72,25 @@ pub async fn describe_diverged_commits(
     let stale_endpoints: String =
         endpoints.iter().filter(|endpoint| endpoint.branch == *branch).map(format_stale_endpoint).collect();
     format!(
-        "\n{database}/{branch} is now read-only. Commits that stay behind there: {count}.{warning}{subscriptions}\
-         {stale_endpoints}"
+        "\n{database}/{branch} is now read-only. Commits that stay behind there: {count}.{warning}{sequences}\
+         {subscriptions}{stale_endpoints}"
     )
+}
+
+fn format_unmatched_sequences(diverged: &DivergedCommits) -> String {
+    let Some(count) = diverged.unmatched_sequence_count else { return String::new() };
+    let mut text = format!(
+        "\nUsed sequences without a counterpart on the new branch: {count}. If another sequence issues the same IDs there, \
+         advance it with setval."
+    );
+    for UnmatchedSequence { database, name, oid, last_value } in &diverged.unmatched_sequences {
+        let name = name.clone().unwrap_or_else(|| format!("dropped sequence with OID {oid}"));
+        text += &format!("\n  {name} in database {database}: last value {last_value}");
+    }
+    match count - diverged.unmatched_sequences.len() {
+        0 => text,
+        omitted_count => format!("{text}\n  and {omitted_count} more"),
+    }
 }
 
 fn format_disabled_subscription(name: &str) -> String {

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use branchline_metadata::records::{self, TransferReport};
 use branchline_types::Timestamp;
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
@@ -120,7 +121,7 @@ pub struct Endpoint {
 }
 
 /// What stays on the branch that a read-write endpoint has left. The endpoint's connections cannot add to it.
-#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
 #[schema(as = LeftBehind)]
 pub struct DivergedCommits {
     /// What would have prevented the move if it had not been forced.
@@ -132,6 +133,40 @@ pub struct DivergedCommits {
     /// The subscriptions that are disabled on the new branch, as `DATABASE.NAME`.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub disabled_subscriptions: Vec<String>,
+    /// The first 1,000 sequences that the branch has used, and that have no counterpart on the new branch.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub unmatched_sequences: Vec<UnmatchedSequence>,
+    /// The number of all such sequences, if there are any.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub unmatched_sequence_count: Option<usize>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct UnmatchedSequence {
+    /// The PostgreSQL database.
+    pub database: String,
+    /// `SCHEMA.NAME`, with SQL quoting. Null if the sequence was dropped.
+    pub name: Option<String>,
+    pub oid: u32,
+    /// The furthest position that it has had since the fork.
+    pub last_value: i64,
+}
+
+impl DivergedCommits {
+    pub(crate) fn add_report(self, report: TransferReport) -> Self {
+        let convert_sequence = |records::UnmatchedSequence { database, name, oid, last_value }| UnmatchedSequence {
+            database,
+            name,
+            oid,
+            last_value,
+        };
+        Self {
+            warning: report.warning,
+            unmatched_sequences: report.unmatched_sequences.into_iter().map(convert_sequence).collect(),
+            unmatched_sequence_count: Some(report.unmatched_sequence_count).filter(|count| *count > 0),
+            ..self
+        }
+    }
 }
 
 /// `PUT /v1/databases/{database}/endpoints/{endpoint}` returns an [`Endpoint`] once none of its connections can start a

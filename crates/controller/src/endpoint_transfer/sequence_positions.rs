@@ -2,9 +2,10 @@
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 
+use branchline_metadata::records::UnmatchedSequence;
 use branchline_rpc::calls::endpoint_state::{DatabaseSequences, Sequence, SequenceAdvance};
 use branchline_rpc::calls::history::FormerNames;
-use branchline_types::{CatalogText, Error};
+use branchline_types::{CatalogText, Error, SequenceRewind};
 
 /// The OID counter wraps around, so only this many OIDs after a fork's counter count as newer than the fork.
 const MAX_UNSHARED_OID_COUNT: u32 = 1 << 30;
@@ -25,6 +26,8 @@ pub struct TargetSequences {
     databases_by_logged_name: HashMap<String, Vec<u32>>,
     /// By database and name hash.
     sequences_by_name: HashMap<(u32, i64), u32>,
+    /// By database and column hash.
+    sequences_by_column: HashMap<(u32, i64), Vec<SequenceKey>>,
     /// Names a database whose sequences were not read.
     pub lock_error: Option<Error>,
 }
@@ -42,7 +45,11 @@ impl TargetSequences {
             }
             for sequence in database.sequences {
                 target.sequences_by_name.insert((database.oid, sequence.name_hash), sequence.oid);
-                target.sequences.insert((database.oid, sequence.oid), sequence);
+                let key = (database.oid, sequence.oid);
+                for &hash in &sequence.column_hashes {
+                    target.sequences_by_column.entry((database.oid, hash)).or_default().push(key);
+                }
+                target.sequences.insert(key, sequence);
             }
             target.databases_by_name.insert(database.name.clone(), database.oid);
             target.databases_by_logged_name.entry(database.name.to_string()).or_default().push(database.oid);
@@ -97,6 +104,14 @@ fn get_progress(sequence: &Sequence, (last_value, is_called): Position) -> (i128
     (i128::from(sequence.increment.signum()) * i128::from(last_value), is_called)
 }
 
+fn iterate_source_sequences(databases: &[DatabaseSequences]) -> impl Iterator<Item = (&DatabaseSequences, &Sequence)> {
+    databases.iter().flat_map(|database| database.sequences.iter().map(move |sequence| (database, sequence)))
+}
+
+fn iterate_hashes(sequence: &Sequence) -> impl Iterator<Item = i64> {
+    sequence.column_hashes.iter().copied().chain([sequence.name_hash])
+}
+
 /// The furthest position that one source has had for each of the target's sequences.
 pub struct SourcePositions<'a> {
     pub target: &'a TargetSequences,
@@ -104,11 +119,19 @@ pub struct SourcePositions<'a> {
     pub first_unshared_oid: Option<u32>,
     pub former_names: FormerNames,
     pub positions: HashMap<SequenceKey, Position>,
+    /// The lost positions that have no counterpart, by the OIDs of their database and sequence on the source.
+    unmatched_rewinds: BTreeMap<(u32, u32), Vec<SequenceRewind>>,
 }
 
 impl<'a> SourcePositions<'a> {
     pub fn new(target: &'a TargetSequences) -> Self {
-        Self { target, first_unshared_oid: None, former_names: FormerNames::default(), positions: HashMap::new() }
+        Self {
+            target,
+            first_unshared_oid: None,
+            former_names: FormerNames::default(),
+            positions: HashMap::new(),
+            unmatched_rewinds: BTreeMap::new(),
+        }
     }
 
     /// Both branches allocate the same OIDs after their fork, for unrelated objects.
@@ -129,38 +152,91 @@ impl<'a> SourcePositions<'a> {
             .collect()
     }
 
-    /// A sequence of the source corresponds to the one with its shared OID, and to those with any name that it has had since
-    /// the fork.
-    pub fn list_counterparts(
+    /// A sequence of the source corresponds to the one with its shared OID, to those with any name that it has had since
+    /// the fork, and to those of any column that it has had. `hashes` are further names and columns.
+    fn list_counterparts(
         &self,
         (database, database_name): (u32, Option<&CatalogText>),
         oid: u32,
-        name_hash: i64,
+        hashes: impl IntoIterator<Item = i64>,
     ) -> BTreeSet<SequenceKey> {
         let former_names = self.former_names.sequences.range((database, oid, i64::MIN)..=(database, oid, i64::MAX));
-        let name_hashes = former_names.map(|entry| entry.2).chain([name_hash]);
-        let find_by_name =
-            |database, name_hash| Some((database, *self.target.sequences_by_name.get(&(database, name_hash))?));
+        let databases = self.list_database_counterparts(database, database_name);
+        let hashes = former_names.map(|entry| entry.2).chain(hashes);
+        let names: Vec<_> = hashes.flat_map(|hash| databases.iter().map(move |database| (*database, hash))).collect();
         let is_shared = self.is_shared_oid(database) && self.is_shared_oid(oid);
-        self.list_database_counterparts(database, database_name)
-            .into_iter()
-            .flat_map(|database| name_hashes.clone().filter_map(move |name_hash| find_by_name(database, name_hash)))
+        let keys: BTreeSet<_> = (names.iter())
+            .filter_map(|name| Some((name.0, *self.target.sequences_by_name.get(name)?)))
             .chain(Some((database, oid)).filter(|key| is_shared && self.target.sequences.contains_key(key)))
-            .collect()
+            .collect();
+        // The sequences of a column that has several must not advance each other.
+        let columns = names.iter().filter_map(|name| self.target.sequences_by_column.get(name));
+        let changed_columns = columns.filter(|column_keys| !column_keys.iter().any(|key| keys.contains(key)));
+        changed_columns.flatten().chain(&keys).copied().collect()
+    }
+
+    fn list_current_counterparts(&self, database: &DatabaseSequences, sequence: &Sequence) -> BTreeSet<SequenceKey> {
+        self.list_counterparts((database.oid, Some(&database.name)), sequence.oid, iterate_hashes(sequence))
     }
 
     /// Yields each of the source's `databases`' sequences with each of its counterparts.
     pub fn iterate_matches<'b>(
-        &'b self,
+        &self,
         databases: &'b [DatabaseSequences],
-    ) -> impl Iterator<Item = (SequenceKey, u32, Sequence)> + 'b {
-        databases.iter().flat_map(move |database| {
-            database.sequences.iter().flat_map(move |sequence| {
-                let keys =
-                    self.list_counterparts((database.oid, Some(&database.name)), sequence.oid, sequence.name_hash);
-                keys.into_iter().map(move |key| (key, database.oid, *sequence))
-            })
+    ) -> impl Iterator<Item = (SequenceKey, u32, &'b Sequence)> {
+        iterate_source_sequences(databases).flat_map(|(database, sequence)| {
+            let keys = self.list_current_counterparts(database, sequence);
+            keys.into_iter().map(move |key| (key, database.oid, sequence))
         })
+    }
+
+    /// Adds the positions that the source has lost. The flag marks those that a new file has kept.
+    pub fn add_rewinds(&mut self, head: &[DatabaseSequences], rewinds: Vec<(SequenceRewind, bool)>) {
+        let sequences: HashMap<_, _> = iterate_source_sequences(head)
+            .map(|(database, sequence)| ((database.oid, sequence.oid), sequence))
+            .collect();
+        for (rewind, is_position_kept) in rewinds {
+            let source_key @ (database, oid) = (rewind.database_oid, rewind.sequence_oid);
+            let current_hashes = sequences.get(&source_key).copied().into_iter().flat_map(iterate_hashes);
+            let database_name = head.iter().find(|other| other.oid == database).map(|other| &other.name);
+            let keys = self.list_counterparts((database, database_name), oid, current_hashes.chain([rewind.name_hash]));
+            for &key in &keys {
+                // A `CYCLE` sequence can have gone on from a kept position to a lower one.
+                if !(is_position_kept && self.target.get_sequence(key).is_cyclic) {
+                    self.add_position(key, (rewind.last_value, rewind.is_called));
+                }
+            }
+            if keys.is_empty() && rewind.is_called {
+                self.unmatched_rewinds.entry(source_key).or_default().push(rewind);
+            }
+        }
+    }
+
+    /// Returns the source's used sequences that have no counterpart: those of its `head`, and then the dropped ones.
+    pub fn list_unmatched_sequences(&self, head: &[DatabaseSequences]) -> Vec<UnmatchedSequence> {
+        let mut rewinds = self.unmatched_rewinds.clone();
+        let mut unmatched = Vec::new();
+        for (database, sequence @ &Sequence { oid, .. }) in iterate_source_sequences(head) {
+            let is_used = sequence.is_called || sequence.last_value != sequence.start_value;
+            let lost_values =
+                rewinds.remove(&(database.oid, oid)).into_iter().flatten().map(|rewind| rewind.last_value);
+            let values = lost_values.chain(is_used.then_some(sequence.last_value));
+            if let Some(last_value) = values.max_by_key(|value| get_progress(sequence, (*value, true)))
+                && self.list_current_counterparts(database, sequence).is_empty()
+            {
+                let (database, name) = (database.name.to_string(), Some(sequence.name.to_string()));
+                unmatched.push(UnmatchedSequence { database, name, oid, last_value });
+            }
+        }
+        // The log lacks a dropped sequence's direction. By default, a sequence moves away from zero.
+        let find_furthest =
+            |rewinds: Vec<SequenceRewind>| rewinds.into_iter().max_by_key(|rewind| rewind.last_value.unsigned_abs());
+        for SequenceRewind { database_name, sequence_oid, last_value, .. } in
+            rewinds.into_values().filter_map(find_furthest)
+        {
+            unmatched.push(UnmatchedSequence { database: database_name, name: None, oid: sequence_oid, last_value });
+        }
+        unmatched
     }
 
     pub fn add_position(&mut self, key: SequenceKey, position: Position) {
@@ -215,8 +291,26 @@ mod tests {
         for (value, follows_cycle, has_cycled) in
             [(20, false, true), (800, false, false), (800, true, true), (868, true, false), (-1, true, false)]
         {
-            let advance = build_target(sequence).build_advance((5, 1), (value, true), follows_cycle);
+            let advance = build_target(sequence.clone()).build_advance((5, 1), (value, true), follows_cycle);
             assert_eq!(advance.map(|advance| advance.cycles_from), has_cycled.then_some(Some(900)), "value={value}");
+        }
+    }
+
+    #[test]
+    fn column_matches_unless_it_still_uses_the_sequence() {
+        let build_sequence = |oid, column_hash| Sequence {
+            oid,
+            name_hash: oid.into(),
+            column_hashes: vec![column_hash],
+            ..Default::default()
+        };
+        let sequences = vec![build_sequence(1, 10), build_sequence(2, 10), build_sequence(3, 30)];
+        let target = TargetSequences::new(vec![DatabaseSequences { oid: 5, sequences, ..Default::default() }]);
+        for (hashes, expected_oids) in
+            [([1, 10], vec![1]), ([4, 10], vec![1, 2]), ([1, 30], vec![1, 3]), ([4, 40], vec![])]
+        {
+            let keys = SourcePositions::new(&target).list_counterparts((5, Some(&"".into())), 9, hashes);
+            assert_eq!(Vec::from_iter(keys.iter().map(|key| key.1)), expected_oids, "hashes={hashes:?}");
         }
     }
 
@@ -244,7 +338,7 @@ mod tests {
         ] {
             let source =
                 SourcePositions { first_unshared_oid: Some(first_unshared_oid), ..SourcePositions::new(&target) };
-            let keys = source.list_counterparts((database.0, Some(&database.1.into())), 20_000, name_hash);
+            let keys = source.list_counterparts((database.0, Some(&database.1.into())), 20_000, [name_hash]);
             assert_eq!(!keys.is_empty(), is_match, "{first_unshared_oid} {database:?} {name_hash}");
         }
     }

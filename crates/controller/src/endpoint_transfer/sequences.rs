@@ -7,7 +7,9 @@ use std::collections::{BTreeMap, HashMap, HashSet};
 use std::time::Duration;
 
 use branchline_log::MAX_CLOCK_SKEW;
-use branchline_metadata::records::{BranchRecord, DatabaseRecord, EndpointRecord, HorizonRecord, LogRecord};
+use branchline_metadata::records::{
+    BranchRecord, DatabaseRecord, EndpointRecord, HorizonRecord, LogRecord, UnmatchedSequence,
+};
 use branchline_rpc::calls::endpoint_state::{
     AdvanceSequences, DatabaseSequences, ReadSequences, ReadWriteState, Sequence, SequenceReadMode, WriteState,
 };
@@ -147,19 +149,19 @@ impl<'a> SequenceTransfer<'a> {
     }
 
     /// Adds a branch whose `head` was read before this call, newest branch first. An earlier pass has searched its commits
-    /// up to `searched_lsn`.
+    /// up to `searched_lsn`. Returns its used sequences that have no counterpart.
     pub async fn add_source(
         &mut self,
         branch: BranchId,
         head: Vec<DatabaseSequences>,
         is_temporary: bool,
         searched_lsn: Option<Lsn>,
-    ) {
+    ) -> Vec<UnmatchedSequence> {
+        let mut positions = SourcePositions::new(self.marks.target);
         if self.marks.target.iterate_sequences().next().is_none() {
-            return;
+            return positions.list_unmatched_sequences(&head);
         }
         let source = BranchReader { controller: self.controller, database: self.database, branch };
-        let mut positions = SourcePositions::new(self.marks.target);
         let history = self.add_history(&source, &head, searched_lsn, &mut positions);
         let history_result = match searched_lsn.filter(|_| self.is_forced) {
             Some(_) => tokio::time::timeout(FORCED_STEP_TIMEOUT, history).await.map_err(Error::unavailable).flatten(),
@@ -175,7 +177,9 @@ impl<'a> SequenceTransfer<'a> {
                 "an open or prepared transaction on the new branch has locked {sequence}"
             ))));
         }
+        let unmatched_sequences = positions.list_unmatched_sequences(&head);
         self.marks.add_earlier_source(positions);
+        unmatched_sequences
     }
 
     async fn add_head(
@@ -257,14 +261,7 @@ impl<'a> SequenceTransfer<'a> {
         let rewinds = history::call_first_shard(controller, self.database.id, &request).await?;
         positions.first_unshared_oid = Some(rewinds.first_unshared_oid);
         positions.former_names = rewinds.former_names;
-        for (rewind, is_position_kept) in rewinds.positions {
-            for key in positions.list_counterparts((rewind.database_oid, None), rewind.sequence_oid, rewind.name_hash) {
-                // A `CYCLE` sequence can have gone on from a kept position to a lower one.
-                if !(is_position_kept && target.get_sequence(key).is_cyclic) {
-                    positions.add_position(key, (rewind.last_value, rewind.is_called));
-                }
-            }
-        }
+        positions.add_rewinds(head, rewinds.positions);
 
         let oldest_time = targets::get_oldest_restorable_time(self.database, controller.clock.get_time());
         let has_all_commits = searched_lsn.is_some() || fork_time.is_some_and(|time| time >= oldest_time);

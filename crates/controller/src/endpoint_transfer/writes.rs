@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use branchline_metadata::records::{
     BranchRecord, DatabaseRecord, EndpointRecord, PendingTransfer, ShardMapRecord, SlotPinRecord, Transfer,
+    TransferReport,
 };
 use branchline_rpc::calls::endpoint_state::{DropLogicalSlots, WriteState};
 use branchline_types::{BranchId, Error, Result, ResultExt};
@@ -25,6 +26,7 @@ const COMPLETION_TIMEOUT: Duration = Duration::from_secs(20);
 /// Extends that bound if the second pass of a forced move has failed.
 const SLOT_DROP_TIMEOUT: Duration = Duration::from_secs(5);
 const MAX_NAMED_TRANSACTIONS: usize = 50;
+const MAX_NAMED_SEQUENCES: usize = 1000;
 const FORCE_HINT: &str = "cannot carry over the logins and sequences (--force moves the endpoint anyway)";
 
 fn describe_prepared_transactions(state: &WriteState) -> Option<String> {
@@ -200,10 +202,12 @@ pub async fn complete_transfer(
             })));
         }
         let stranded = describe_prepared_transactions(&state).map(|names| format!("the previous branch keeps {names}"));
+        let mut unmatched_sequences = Vec::new();
         let advance_result = async {
             let target_sequences = target_sequences?;
             let mut sequences = SequenceTransfer::new(&reader, target, &target_sequences, transfer.is_forced);
-            sequences.add_source(transfer.source, state.sequences, state.is_temporary, transfer.searched_lsn).await;
+            unmatched_sequences =
+                sequences.add_source(transfer.source, state.sequences, state.is_temporary, transfer.searched_lsn).await;
             sequences.advance_target(|_| false, preconditions).await?;
             sequences.first_error.map_or(Ok(()), Err)
         };
@@ -216,7 +220,9 @@ pub async fn complete_transfer(
         // The logins go last, because `reads` may point to the target, and a reverted move must not change its logins.
         transfer_logins(&reader, target, transfer.copies_logins.then_some(state.logins), preconditions).await?;
         let warning = stranded.into_iter().chain(sequence_warning).reduce(|first, second| format!("{first}; {second}"));
-        Ok(warning.map(|warning| Transfer::Forced { warning }))
+        let unmatched_sequence_count = unmatched_sequences.len();
+        unmatched_sequences.truncate(MAX_NAMED_SEQUENCES);
+        Ok(Some(Transfer::Completed(TransferReport { warning, unmatched_sequences, unmatched_sequence_count })))
     };
     let result: Result<_> =
         tokio::time::timeout(COMPLETION_TIMEOUT, copy_state).await.map_err(Error::unavailable).flatten();
@@ -230,5 +236,5 @@ pub async fn complete_transfer(
     if let Err(error) = tokio::time::timeout(SLOT_DROP_TIMEOUT, slot_drop).await.map_err(Error::unavailable).flatten() {
         warning += &format!("; a logical slot's consumer that has followed another branch may skip commits: {error}");
     }
-    Ok(Some(Transfer::Forced { warning }))
+    Ok(Some(Transfer::Completed(TransferReport { warning: Some(warning), ..Default::default() })))
 }

@@ -139,8 +139,30 @@ pub enum Transfer {
     Pending(PendingTransfer),
     /// The endpoint has returned to the source, for this reason.
     Reverted(Error),
-    /// The endpoint has moved although it would otherwise have returned.
-    Forced { warning: String },
+    /// The endpoint has moved.
+    #[serde(alias = "forced")]
+    Completed(TransferReport),
+}
+
+/// What a completed move has not carried over.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct TransferReport {
+    /// Why the endpoint would have returned if the move had not been forced.
+    pub warning: Option<String>,
+    /// The size of a record in etcd limits this list.
+    pub unmatched_sequences: Vec<UnmatchedSequence>,
+    pub unmatched_sequence_count: usize,
+}
+
+/// A sequence of a move's source that has been used, and has no counterpart on the target.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct UnmatchedSequence {
+    pub database: String,
+    /// `None` if the sequence was dropped, because the log has only the name's hash.
+    pub name: Option<String>,
+    pub oid: u32,
+    pub last_value: i64,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

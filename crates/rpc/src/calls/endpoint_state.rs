@@ -140,16 +140,21 @@ pub struct DatabaseSequences {
     pub locking_transaction: Option<CatalogText>,
 }
 
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Sequence {
     pub oid: u32,
-    /// Of the schema-qualified name, which need not be valid in any encoding.
+    /// `SCHEMA.NAME`, with SQL quoting.
+    pub name: CatalogText,
+    /// The form in which the shim logs `name`.
     pub name_hash: i64,
+    /// The same hash of `SCHEMA.TABLE.COLUMN`, for each column that owns the sequence or uses it in its default.
+    pub column_hashes: Vec<i64>,
     /// Changes when the sequence is restarted or altered.
     pub file_number: u32,
     pub last_value: i64,
     /// `last_value` was issued. Otherwise it is the next value.
     pub is_called: bool,
+    pub start_value: i64,
     pub increment: i64,
     pub min_value: i64,
     pub max_value: i64,

@@ -58,8 +58,10 @@ fn log_removed_file(file @ RelationId { tablespace, number, .. }: RelationId) {
         let oid = read_column(row, sys::Anum_pg_class_oid) as Oid;
         let name = SequenceName::new(
             oid,
-            find_schema_name(read_column(row, sys::Anum_pg_class_relnamespace) as Oid),
-            ptr::with_exposed_provenance(read_column(row, sys::Anum_pg_class_relname)),
+            &[
+                find_schema_name(read_column(row, sys::Anum_pg_class_relnamespace) as Oid),
+                ptr::with_exposed_provenance(read_column(row, sys::Anum_pg_class_relname)),
+            ],
         );
         let buffer = SequenceBuffer::lock_removed_file(file, get_persistence(row) == b'p');
         let Some(position @ (last_value, is_called)) = buffer.take_position() else { return };

@@ -8,6 +8,7 @@ mod names;
 pub mod sys;
 
 use std::ffi::{c_char, c_int};
+use std::ptr;
 
 use branchline_page_protocol::encode_sequence_rewind;
 use branchline_types::{RewindCause, SequenceRewind};
@@ -32,19 +33,19 @@ impl SequenceName {
     /// The result lives as long as the current memory context.
     ///
     /// # Safety
-    /// A transaction is open, `name` is a C string, and `schema` is null or a C string.
-    pub unsafe fn new(oid: sys::Oid, schema: *const c_char, name: *const c_char) -> Self {
+    /// A transaction is open, and each of the name's `parts` is a C string, or null if it is unknown.
+    pub unsafe fn new(oid: sys::Oid, parts: &[*const c_char]) -> Self {
         // SAFETY: the caller guarantees it.
         unsafe {
             // The agent hashes names with this setting off. Only a failed allocation keeps it from being restored.
             let quotes_all = (&raw mut sys::quote_all_identifiers).replace(false);
-            let name = borrow_text(sys::quote_qualified_identifier(schema, name));
+            let quote_part = |part: &*const c_char| borrow_text(sys::quote_qualified_identifier(ptr::null(), *part));
+            let name_hash = {
+                let name = parts.iter().filter(|part| !part.is_null()).map(quote_part).collect::<Vec<_>>().join(&b'.');
+                sys::hash_bytes_extended(name.as_ptr(), name.len() as c_int, 0) as i64
+            };
             sys::quote_all_identifiers = quotes_all;
-            Self {
-                oid,
-                name_hash: sys::hash_bytes_extended(name.as_ptr(), name.len() as c_int, 0) as i64,
-                database_name: borrow_text(sys::get_database_name(read_global!(MyDatabaseId))),
-            }
+            Self { oid, name_hash, database_name: borrow_text(sys::get_database_name(read_global!(MyDatabaseId))) }
         }
     }
 
