@@ -1,28 +1,147 @@
 """The repairs of docs/incident-runbook.md, run as they are written."""
 
+import csv
+import os
+import re
 import subprocess
 from pathlib import Path
 
-from reproductions.harness import assert_equal, assert_true, define_case, require_condition
+from reproductions.harness import assert_equal, define_case, require_condition, run_statement
+from reproductions.support.databases import FAST_STORAGE_FLAGS
 from reproductions.support.shop import CREATE_ORDERS, Shop
 
 RUNBOOK_PATH = Path(__file__).parents[2] / "docs" / "incident-runbook.md"
+GET_XID = "SELECT pg_current_xact_id()::text::bigint"
 
 
-def run_runbook_section(shop, heading, xid, replacements=()):
-    """Return the output of the section's shell commands, in which each pair's second text replaces its first."""
+def read_commands(heading):
     section = next(section for section in RUNBOOK_PATH.read_text().split("## ") if section.startswith(heading))
-    script = "".join(block.removeprefix("sh\n") for block in section.split("```") if block.startswith("sh\n"))
-    for old_text, new_text in replacements:
-        require_condition(old_text in script, f"the section lacks {old_text=}")
-        script = script.replace(old_text, new_text)
-    script = f'branchline() {{ "$BRANCHLINE_BINARY" "$@"; }}\n{script}'
-    environment = shop.cluster.environment | {"XID": str(xid)}
+    return "".join(block.removeprefix("sh\n") for block in section.split("```") if block.startswith("sh\n"))
+
+
+def run_repair(shop, heading, xid, tables):
+    """Run the section's commands. Return their output, and each reason in unrepaired.csv by table and key."""
+    shop.cluster.require_command("branch", "create", f"shop/before-{xid}", "--before-xid", xid)
+    script = read_commands("Define `repair_rows`") + read_commands(heading)
+    directory = shop.cluster.directory / f"repair-{xid}"
+    directory.mkdir()
+    (directory / "branchline").symlink_to(Path(os.environ["BRANCHLINE_BINARY"]).resolve())
+    variables = {"XID": str(xid), "TABLES": tables, "PATH": f"{directory}:{os.environ['PATH']}"}
+    environment = shop.cluster.environment | variables
     result = subprocess.run(
-        ["sh", "-ec", script], cwd=shop.cluster.directory, env=environment, capture_output=True, text=True, check=False
+        ["sh", "-ec", script], cwd=directory, env=environment, capture_output=True, text=True, check=False
     )
     require_condition(result.returncode == 0, f"exit_code={result.returncode} stderr={result.stderr[-500:]}")
-    return result.stdout
+    rows = csv.reader((directory / "unrepaired.csv").read_text().splitlines())
+    return result.stdout, {table + key: reason for table, key, reason, *_ in rows}
+
+
+def repair_transaction(shop, xid, tables="orders"):
+    return run_repair(shop, "After a bad update or delete", xid, tables)[1]
+
+
+def repair_batches(shop, action):
+    """Return the reasons of the unrepaired rows, and the final list as the XID or None by order ID."""
+    xid = shop.find_oldest_xid("orders", action)
+    output, reasons = run_repair(shop, "After a run of batches", xid, "orders")
+    rows = re.findall(r"^ +(\d+) \| +(\d*) \|", output, re.MULTILINE)
+    return reasons, {int(order_id): int(xid) if xid else None for order_id, xid in rows}
+
+
+def commit_mistake(context, shop, statement, concurrent_statement="SELECT"):
+    """Return the XID of statement. Another connection commits concurrent_statement just before its commit."""
+    connection = context.open_connection(shop.writes_uri)
+    with connection.transaction():
+        connection.execute(statement)
+        shop.run_writes(concurrent_statement)
+        return run_statement(connection, GET_XID)[0][0]
+
+
+@define_case(timeout_seconds=150)
+def check_ending_a_keeps_and_lists_rows_that_were_written_since(context):
+    """Trigger: after a bad UPDATE, the application adds a surcharge and refunds two orders. It also creates an order
+    that matches a bad DELETE while that runs. Control: the application writes nothing.
+    """
+    shop = Shop(context, *FAST_STORAGE_FLAGS)
+    shop.run_writes(
+        "CREATE TABLE orders (id int PRIMARY KEY, depot_id int, total int)",
+        "INSERT INTO orders VALUES (1, 1, 1000), (2, 1, 2000), (3, 2, 3000), (4, 1, 4000)",
+    )
+    expected_totals, expected_reasons, insertion = {1: 1000, 2: 2000, 3: 3000, 4: 4000}, {}, "SELECT"
+    xid = commit_mistake(context, shop, "SAVEPOINT nested; UPDATE orders SET total = 0 WHERE depot_id = 1")
+    if context.should_inject_fault:
+        shop.run_writes(
+            "UPDATE orders SET total = total + 250 WHERE id = 1",
+            "UPDATE orders SET total = 0 WHERE id IN (2, 3)",
+            "SELECT FROM orders FOR UPDATE",
+            "VACUUM FREEZE orders",
+        )
+        expected_totals |= {1: 250, 2: 0, 3: 0}
+        expected_reasons = {"orders(1)": "written since", "orders(2)": "written since"}
+        insertion = "INSERT INTO orders VALUES (5, 1, 5000)"
+    assert_equal("unrepaired rows of the UPDATE", repair_transaction(shop, xid), expected_reasons)
+    assert_equal("totals after the UPDATE", dict(shop.run_writes("SELECT id, total FROM orders")), expected_totals)
+    xid = commit_mistake(context, shop, "DELETE FROM orders WHERE depot_id = 1", insertion)
+    expected_totals |= {5: 5000} if context.should_inject_fault else {}
+    assert_equal("unrepaired rows of the DELETE", repair_transaction(shop, xid), {})
+    assert_equal("totals after the DELETE", dict(shop.run_writes("SELECT id, total FROM orders")), expected_totals)
+
+
+CREATE_RELATED_TABLES = r"""
+    CREATE TABLE customers (id int PRIMARY KEY);
+    CREATE TABLE "Order items" (order_id int, "line %s" int, PRIMARY KEY (order_id, "line %s"));
+    CREATE TABLE orders (
+        id int GENERATED ALWAYS AS IDENTITY PRIMARY KEY, dropped int, customer_id int REFERENCES customers,
+        code int UNIQUE DEFERRABLE INITIALLY DEFERRED, t text DEFAULT E'a\t"b",\n\\.\n''c', document json DEFAULT 'null',
+        stored int GENERATED ALWAYS AS (2 * code) STORED, virtual int GENERATED ALWAYS AS (3 * code));
+    ALTER TABLE orders DROP dropped;
+    ALTER TABLE "Order items" ADD FOREIGN KEY (order_id) REFERENCES orders ON DELETE CASCADE;
+    CREATE TABLE invoices (
+        id int GENERATED ALWAYS AS IDENTITY PRIMARY KEY, order_id int REFERENCES orders ON DELETE SET NULL,
+        has_order bool GENERATED ALWAYS AS (order_id IS NOT NULL) STORED) PARTITION BY RANGE (id);
+    CREATE TABLE all_invoices PARTITION OF invoices DEFAULT;
+    CREATE TABLE notes (order_id int REFERENCES orders ON DELETE CASCADE);
+    INSERT INTO customers SELECT generate_series(1, 4);
+    INSERT INTO orders (customer_id, code) SELECT id, id FROM customers ORDER BY id;
+    INSERT INTO "Order items" SELECT id, 1 FROM orders;
+    INSERT INTO invoices (order_id) SELECT id FROM orders ORDER BY id;
+    INSERT INTO notes VALUES (1);
+    CREATE TABLE outbox ();
+    CREATE FUNCTION add_event() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN INSERT INTO outbox SELECT; RETURN NEW; END';
+    CREATE TRIGGER add_event AFTER INSERT ON orders FOR EACH ROW EXECUTE FUNCTION add_event();
+    CREATE TRIGGER add_event BEFORE UPDATE ON invoices FOR EACH ROW EXECUTE FUNCTION add_event();
+    CREATE TRIGGER disabled AFTER INSERT ON orders EXECUTE FUNCTION add_event();
+    ALTER TABLE orders ENABLE ALWAYS TRIGGER add_event, DISABLE TRIGGER disabled"""
+
+
+@define_case(timeout_seconds=150)
+def check_ending_a_repairs_cascades_without_triggers(context):
+    """A DELETE cascades over tables with triggers, identity columns and generated columns.
+
+    Trigger: the application then deletes the customer of order 3, and reuses the code of order 4. Control: it does not.
+    """
+    shop = Shop(context, *FAST_STORAGE_FLAGS)
+    shop.run_writes(CREATE_RELATED_TABLES)
+    max_id = 2 if context.should_inject_fault else 4
+    state_query = f"""
+        SELECT orders::text FROM orders WHERE id <= {max_id}
+        UNION ALL SELECT items::text FROM "Order items" items WHERE order_id <= {max_id}
+        UNION ALL SELECT invoices::text FROM invoices WHERE id <= {max_id}
+        UNION ALL SELECT (oid, tgenabled)::text FROM pg_trigger ORDER BY 1"""
+    expected_state, expected_keys = shop.run_writes(state_query), {"notes"}
+    xid = commit_mistake(context, shop, "DELETE FROM orders")
+    if context.should_inject_fault:
+        shop.run_writes("DELETE FROM customers WHERE id = 3", "INSERT INTO orders (code) VALUES (4)")
+        for order_id in 3, 4:
+            expected_keys |= {f"orders({order_id})", f'"Order items"({order_id},1)', f"all_invoices({order_id})"}
+    event_count = shop.run_writes("SELECT count(*) FROM outbox")
+    reasons = repair_transaction(shop, xid, 'orders,"Order items",public.invoices,notes')
+    assert_equal(f"keys of {reasons=}", set(reasons), expected_keys)
+    assert_equal("rows and trigger states", shop.run_writes(state_query), expected_state)
+    assert_equal("event count", shop.run_writes("SELECT count(*) FROM outbox"), event_count)
+    orphan_query = """SELECT order_id FROM "Order items" UNION SELECT order_id FROM invoices WHERE has_order
+        EXCEPT SELECT orders.id FROM orders JOIN customers ON customers.id = customer_id"""
+    assert_equal("absent orders that rows refer to", shop.run_writes(orphan_query), [])
 
 
 @define_case(timeout_seconds=300)
@@ -38,18 +157,14 @@ def check_ending_a_keeps_commits_between_deleting_batches(context):
     changes = "UPDATE orders SET total = 55 WHERE id = 1500; INSERT INTO orders VALUES (1991, 66)"
     statements.insert(2 * context.should_inject_fault, f"DELETE FROM orders WHERE id IN (1600, 1991); {changes}")
     shop.run_writes(*statements)
-    update = "UPDATE orders SET total = saved.total FROM saved WHERE orders.id = saved.id AND orders.total = 0"
-    update += "\n      AND txid_current() - age(orders.xmin) IN (TABLE xids)"
-    replacements = [
-        ("versions WHERE total IS DISTINCT FROM 0", "versions"),
-        (update, "INSERT INTO orders SELECT * FROM saved"),
-    ]
-    output = run_runbook_section(shop, "After a run of batches", shop.find_oldest_xid("orders", "DELETE"), replacements)
+    reasons, listed_xids = repair_batches(shop, "DELETE")
     rows = shop.run_writes("SELECT id, total FROM orders WHERE id IN (1500, 1600, 1991) ORDER BY id")
     assert_equal("(id, total) after ending A", rows, [(1500, 55), (1991, 66)])
     assert_equal("row count", shop.run_writes("SELECT count(*) FROM orders"), [(1998,)])
-    for order_id in (2000, 2001):
-        assert_true(f" {order_id} |" in output, f"{order_id=} of the last, small batch is not listed: {output[-300:]}")
+    absent_ids = [1600, 2000, 2001] if context.should_inject_fault else [2000, 2001]
+    assert_equal(
+        "unrepaired rows, and those of the last, small batch", (reasons, listed_xids), ({}, dict.fromkeys(absent_ids))
+    )
 
 
 @define_case(timeout_seconds=600)
@@ -66,10 +181,11 @@ def check_ending_a_keeps_commits_between_batches(context):
     statements.insert(
         commit_index, "UPDATE orders SET total = 55 WHERE id = 15000; INSERT INTO orders (total) VALUES (66)"
     )
-    shop.run_writes(*statements)
-    xid = shop.find_oldest_xid("orders", "UPDATE")
-    shop.restore_reads(f"before-{xid}", "--before-xid", xid)
-    run_runbook_section(shop, "After a run of batches", xid)
+    shop.run_writes(*statements[:-1])
+    last_xid = commit_mistake(context, shop, statements[-1])
+    expected_result = ({}, {20000: last_xid, 20001: last_xid})
+    assert_equal("unrepaired rows, and those of the last, small batch", repair_batches(shop, "UPDATE"), expected_result)
+    assert_equal("unrepaired rows of that batch", repair_transaction(shop, last_xid), {})
     rows = shop.run_writes("SELECT id, total FROM orders WHERE id IN (15000, 20001) ORDER BY id")
     assert_equal("(id, total) after ending A", rows, [(15000, 55), (20001, 66)])
     assert_equal("other orders", shop.run_writes("SELECT count(*) FROM orders WHERE total = 10"), [(19999,)])
@@ -89,11 +205,11 @@ def check_ending_a_lists_later_refunds_of_older_orders(context):
     shop.run_writes(
         "UPDATE orders SET total = 55 WHERE id = 7", f"UPDATE orders SET total = {total} WHERE id IN (7, 1050)"
     )
-    output = run_runbook_section(shop, "After a run of batches", shop.find_oldest_xid("orders", "UPDATE"))
+    reasons, listed_xids = repair_batches(shop, "UPDATE")
     rows = shop.run_writes("SELECT id, total FROM orders WHERE total <> 10 ORDER BY id")
     assert_equal("(id, total) after ending A", rows, [(7, total), (1050, total)])
-    for order_id in (7, 1050):
-        assert_equal(f"{order_id=} is listed", f" {order_id} |" in output, context.should_inject_fault)
+    assert_equal("unrepaired rows", reasons, {"orders(7)": "written since"})
+    assert_equal("IDs of the final list", list(listed_xids), [7, 1050] if context.should_inject_fault else [])
 
 
 @define_case(timeout_seconds=300)
@@ -112,18 +228,18 @@ def check_ending_a_keeps_later_commit_of_damaged_value(context):
         "INSERT INTO orders VALUES (5000, 66)",
         f"UPDATE orders SET total = {total} WHERE id = 5000",
     )
-    run_runbook_section(shop, "After a run of batches", shop.find_oldest_xid("orders", "UPDATE"))
+    repair_batches(shop, "UPDATE")
     assert_equal("total of the later order", shop.run_writes("SELECT total FROM orders WHERE id = 5000"), [(total,)])
 
 
 @define_case(timeout_seconds=300)
-def check_ending_a_repairs_or_lists_null_value(context):
+def check_ending_a_repairs_null_value(context):
     """Trigger: a batched `SET total = 0` overwrites an order's null total. Control: that total is 7."""
     shop = Shop(context)
     shop.run_writes(CREATE_ORDERS, "ALTER TABLE orders ALTER total DROP NOT NULL")
     shop.insert_orders(1000)
     shop.run_writes(f"INSERT INTO orders VALUES (5000, {'NULL' if context.should_inject_fault else 7})")
     shop.run_writes(*(f"UPDATE orders SET total = 0 WHERE id % 2 = {index}" for index in range(2)))
-    output = run_runbook_section(shop, "After a run of batches", shop.find_oldest_xid("orders", "UPDATE"))
-    rows = shop.run_writes("SELECT id FROM orders WHERE total = 0")
-    assert_true(not rows or " 5000 |" in output, f"damaged {rows=} are not in the final list: {output[-40:]}")
+    repair_batches(shop, "UPDATE")
+    rows = shop.run_writes("SELECT id, total FROM orders WHERE total IS DISTINCT FROM 10")
+    assert_equal("(id, total) after ending A", rows, [(5000, None if context.should_inject_fault else 7)])

@@ -21,10 +21,15 @@ const SCHEMA: &str = "
     INSERT INTO orders (customer, total) SELECT 1, generate_series(1, 50000);
     INSERT INTO items SELECT generate_series(1, 100)";
 
-/// Runs the `sh` blocks of the section whose heading starts with `heading`, and returns their output.
-async fn run_section(cluster: &TestCluster, heading: &str, xid: &str) -> String {
+/// Returns the `sh` blocks of the section whose heading starts with `heading`.
+fn read_commands(heading: &str) -> String {
     let section = RUNBOOK.split("## ").find(|section| section.starts_with(heading)).unwrap();
-    let script: String = section.split("```").filter_map(|block| block.strip_prefix("sh\n")).collect();
+    section.split("```").filter_map(|block| block.strip_prefix("sh\n")).collect()
+}
+
+/// Returns the output of the section's commands.
+async fn run_section(cluster: &TestCluster, heading: &str, xid: &str) -> String {
+    let script = format!("TABLES=orders\n{}{}", read_commands("Define `repair_rows`"), read_commands(heading));
     let program_directory = Path::new(PROGRAM).parent().unwrap().display();
     let path = format!("{program_directory}:{}:/usr/bin", install_postgres().unwrap().get_program_path("").display());
     let mut command = Command::new("/bin/sh");
