@@ -119,36 +119,15 @@ def check_subscription_is_disabled_after_skipped_changes(context):
     end_lsn = run_query(publisher_uri, "SELECT pg_current_wal_lsn()::text")[0][0]
     slot_query = f"SELECT confirmed_flush_lsn >= '{end_lsn}' FROM pg_replication_slots WHERE slot_name = 'feed'"
     require_condition(wait_until(lambda: run_query(publisher_uri, slot_query)[0][0], 30), "the slot did not advance")
-    move_result = shop.move_writes("before")
-    if move_result.exit_code != 0 or move_result.value["left_behind"].get("disabled_subscriptions"):
-        return f"the move reported the subscription: {move_result}"
-    run_query(publisher_uri, "INSERT INTO prices VALUES (0, 1)")
-    require_condition(
-        wait_until(lambda: shop.run_writes("SELECT id FROM prices WHERE id = 0"), 30), "feed does not run"
-    )
-    updated_count = shop.run_writes("SELECT count(*) FROM prices WHERE price = 99")[0][0]
-    assert_equal("rows with the publisher's update, while the subscription runs and was not named", updated_count, 50)
+    assert_move_disables_subscriptions(shop)
 
 
-@define_case(timeout_seconds=120)
-def check_subscription_is_disabled_after_set_publication(context):
-    """Trigger: production switches a subscription to another publication after the fork. Control: it does not."""
-    shop = Shop(context)
-    publisher_uri = shop.cluster.create_database("catalog", "--set", "wal_level=logical")
-    create_prices = "CREATE TABLE prices (id int PRIMARY KEY)"
-    run_query(publisher_uri, create_prices, "CREATE PUBLICATION prices FOR TABLE prices", "CREATE PUBLICATION other")
-    shop.run_writes(
-        create_prices, sql.SQL("CREATE SUBSCRIPTION feed CONNECTION {} PUBLICATION prices").format(publisher_uri)
-    )
-    state_query = "SELECT srsubstate, (SELECT count(*) FROM pg_replication_origin) FROM pg_subscription_rel"
-    require_condition(
-        wait_until(lambda: shop.run_writes(state_query) == [("r", 1)], 60), "the initial copy has not ended"
-    )
-    shop.cluster.require_command("branch", "create", "shop/before")
-    if context.should_inject_fault:
-        shop.run_writes("ALTER SUBSCRIPTION feed SET PUBLICATION other")
-    disabled_names = shop.move_writes("before").value["left_behind"].get("disabled_subscriptions", [])
-    assert_equal("disabled subscriptions", disabled_names, ["sales.feed"] if context.should_inject_fault else [])
+def assert_move_disables_subscriptions(shop, *other_names):
+    result = shop.move_writes("before")
+    require_condition(result.exit_code == 0, str(result))
+    names = result.value["left_behind"].get("disabled_subscriptions")
+    assert_equal("disabled subscriptions", names, [*other_names, "sales.feed"])
+    assert_equal("enabled subscriptions", shop.run_writes("SELECT subname FROM pg_subscription WHERE subenabled"), [])
 
 
 def swap_server(context, cluster, uri, connection):
@@ -589,51 +568,18 @@ def start_subscriber(context):
     return shop, publisher_uri
 
 
-def assert_complete_or_disabled(shop, publisher_uri, table, lacks_rows):
-    result = shop.move_writes("before")
-    require_condition(result.exit_code == 0, str(result))
-    if result.value["left_behind"].get("disabled_subscriptions"):
-        assert_true(lacks_rows, "a subscription that has every table copy is disabled")
-        return "the subscription is disabled and named"
-    run_query(publisher_uri, f"INSERT INTO {table} VALUES (1000)")
-    wait_for_confirmation(publisher_uri)
-    query = f"SELECT count(*) FROM {table}"
-    assert_equal(
-        f"row count of {table} under an enabled subscription", shop.run_writes(query), run_query(publisher_uri, query)
-    )
-
-
 @define_case(timeout_seconds=180)
-def check_subscription_is_disabled_after_publication_is_set_back(context):
-    """Trigger: after the fork, SET PUBLICATION is run by mistake and undone. Control: the rows are streamed."""
+def check_subscription_resumes_without_gap_after_move(context):
+    """Trigger: the publisher commits while a move has disabled the subscription. Control: after it is enabled again."""
     shop, publisher_uri = start_subscriber(context)
     shop.cluster.require_command("branch", "create", "shop/before")
-    if context.should_inject_fault:
-        shop.run_writes("ALTER SUBSCRIPTION feed SET PUBLICATION other")
-        time.sleep(8)
-    run_query(publisher_uri, "INSERT INTO prices SELECT generate_series(1, 50)")
+    assert_move_disables_subscriptions(shop)
+    steps = [(publisher_uri, "INSERT INTO prices SELECT generate_series(1, 50)")]
+    steps.insert(context.should_inject_fault, (shop.writes_uri, "ALTER SUBSCRIPTION feed ENABLE"))
+    for uri, statement in steps:
+        run_query(uri, statement)
     wait_for_confirmation(publisher_uri)
-    if context.should_inject_fault:
-        shop.run_writes("ALTER SUBSCRIPTION feed SET PUBLICATION prices")
-        wait_for_table_copies(shop)
-    require_condition(shop.run_writes("SELECT count(*) FROM prices") == [(50,)], "production lacks the rows")
-    return assert_complete_or_disabled(shop, publisher_uri, "prices", lacks_rows=True)
-
-
-@define_case(timeout_seconds=180)
-def check_subscription_is_disabled_after_refresh_adds_table(context):
-    """Trigger: REFRESH PUBLICATION copies a further table after the fork. Control: before the fork."""
-    shop, publisher_uri = start_subscriber(context)
-    run_query(
-        publisher_uri, "INSERT INTO stock SELECT generate_series(1, 50)", "ALTER PUBLICATION prices ADD TABLE stock"
-    )
-    if context.should_inject_fault:
-        shop.cluster.require_command("branch", "create", "shop/before")
-    shop.run_writes("ALTER SUBSCRIPTION feed REFRESH PUBLICATION")
-    wait_for_table_copies(shop)
-    if not context.should_inject_fault:
-        shop.cluster.require_command("branch", "create", "shop/before")
-    return assert_complete_or_disabled(shop, publisher_uri, "stock", lacks_rows=context.should_inject_fault)
+    assert_equal("row count", shop.run_writes("SELECT count(*) FROM prices"), [(50,)])
 
 
 @define_case(timeout_seconds=170)
@@ -650,11 +596,11 @@ def check_subscription_is_disabled_after_copied_table_is_dropped(context):
     require_equal("rows", shop.run_writes("SELECT count(*) FROM prices"), [(50,)])
     if context.should_inject_fault:
         shop.run_writes("DROP TABLE prices")
-    return assert_complete_or_disabled(shop, publisher_uri, "prices", True)
+    assert_move_disables_subscriptions(shop)
 
 
 @define_case(timeout_seconds=170)
-def check_subscription_survives_catalog_lock_in_other_database(context):
+def check_subscriptions_are_named_despite_catalog_lock(context):
     """Trigger: a transaction on the target has locked pg_subscription_rel in another database. Control: none has."""
     shop, publisher_uri = start_subscriber(context)
     run_query(shop.admin_uri, "CREATE DATABASE archive")
@@ -668,14 +614,7 @@ def check_subscription_survives_catalog_lock_in_other_database(context):
     shop.cluster.require_command("branch", "create", "shop/before")
     if context.should_inject_fault:
         context.open_connection(shop.get_branch_uri("before", "archive")).execute("BEGIN; LOCK pg_subscription_rel")
-    result = shop.move_writes("before")
-    require_equal("exit code of the move", result.exit_code, 0)
-    assert_equal(
-        f"disabled subscriptions after {result}",
-        result.value["left_behind"]["disabled_subscriptions"],
-        ["archive.first", "archive.second"],
-    )
-    return str(result)
+    assert_move_disables_subscriptions(shop, "archive.first", "archive.second")
 
 
 @define_case(timeout_seconds=180)

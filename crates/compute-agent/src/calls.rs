@@ -10,7 +10,7 @@ use branchline_rpc::RpcRouter;
 use branchline_rpc::calls::access::ListRoleMemberships;
 use branchline_rpc::calls::agent::*;
 use branchline_rpc::calls::conditional::{Conditional, WaitForConditionalCalls};
-use branchline_rpc::calls::subscriptions::{DisableSubscriptions, ListSubscriptions};
+use branchline_rpc::calls::subscriptions::{DisableSubscriptions, ListDisabledSubscriptions};
 use branchline_types::{Error, Result};
 use tokio::time::timeout;
 
@@ -21,7 +21,7 @@ use crate::endpoint_state::run_conditional_change;
 use crate::owner_role::{create_owner_role, revoke_stale_login};
 use crate::role::{Assignment, Role};
 use crate::server::Server;
-use crate::subscriptions::{disable_subscriptions, list_subscriptions, stop_workers};
+use crate::subscriptions::{disable_subscriptions, list_disabled_subscriptions, stop_workers};
 use crate::superuser_password::apply_password_rotation;
 use crate::supervisor::STOP_POLL_INTERVAL;
 use crate::switchover::attempt_switch;
@@ -99,14 +99,11 @@ pub fn build_routes(agent: &Arc<Agent>) -> Router {
         .add_handler(|agent, AllowWrites { branch, route_version }| async move {
             agent.get_primary(branch).await?.server.shared.set_write_fence(route_version, WriteFence::None)
         })
-        .add_handler(|agent, ListSubscriptions { branch }| async move {
-            list_subscriptions(&agent.get_primary(branch).await?.server.admin).await
+        .add_handler(|agent, ListDisabledSubscriptions { branch }| async move {
+            list_disabled_subscriptions(&agent.get_primary(branch).await?.server.admin).await
         })
-        .add_handler(|agent, Conditional { revisions, call: DisableSubscriptions { branch, oids } }| async move {
-            run_conditional_change(&agent, branch, &revisions, async |server| {
-                disable_subscriptions(server, &oids).await
-            })
-            .await
+        .add_handler(|agent, Conditional { revisions, call: DisableSubscriptions { branch } }| async move {
+            run_conditional_change(&agent, branch, &revisions, async |server| disable_subscriptions(server).await).await
         })
         .add_handler(|agent, WaitForConditionalCalls { branch }| async move {
             run_conditional_change(&agent, branch, &[], async |_| Ok(())).await

@@ -357,7 +357,7 @@ pub async fn complete_route_change(controller: &Controller, endpoint: &Versioned
     }
     // A reverted move has no deadline, and its target never ran a subscription.
     if current.commit_deadline.is_some() && !current.unfenced_branches.is_empty() {
-        let result = crate::subscriptions::disable_outdated_subscriptions(controller, &current).await;
+        let result = crate::subscriptions::disable_subscriptions(controller, &current).await;
         if result.as_ref().is_err_and(|error| error.kind == ErrorKind::Fenced) {
             let latest = controller.metadata.get_required::<EndpointRecord>(&current.get_key()).await?;
             if latest.revision != current.revision {

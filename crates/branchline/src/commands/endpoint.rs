@@ -96,7 +96,7 @@ fn format_unmatched_sequences(diverged: &DivergedCommits) -> String {
 fn format_disabled_subscription(name: &str) -> String {
     format!(
         "\nSubscription {name} is disabled. Its publisher will not resend the changes that other branches received; copy \
-         them, and then run ALTER SUBSCRIPTION ... ENABLE."
+         any that this branch lacks, and then run ALTER SUBSCRIPTION ... ENABLE."
     )
 }
 

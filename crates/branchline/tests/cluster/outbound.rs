@@ -83,7 +83,8 @@ async fn subscription_runs_only_on_the_writes_branch_and_never_skips_changes() {
     };
     let move_writes = async |branch: &str| {
         let endpoint = cluster.run_json(&["endpoint", "set", "shop", "writes", "--branch", branch]).await;
-        endpoint["left_behind"]["disabled_subscriptions"].clone()
+        assert_eq!(endpoint["left_behind"]["disabled_subscriptions"], json!(["postgres.feed"]));
+        assert_eq!(cluster.run_sql("shop", "SELECT subenabled FROM pg_subscription").await, "f");
     };
     publish_events("shop/main").await;
     let is_copied = async || cluster.run_sql("shop", "SELECT srsubstate FROM pg_subscription_rel").await == "r";
@@ -99,7 +100,8 @@ async fn subscription_runs_only_on_the_writes_branch_and_never_skips_changes() {
     publish_events("shop/main").await;
 
     cluster.run_json(&["branch", "create", "shop/current", "--from=main"]).await;
-    assert_eq!(move_writes("current").await, json!(null));
+    move_writes("current").await;
+    cluster.run_sql("shop", "ALTER SUBSCRIPTION feed ENABLE").await;
     publish_events("shop/current").await;
 
     // The progress of a previous target is in storage, so it survives the loss of that server.
@@ -108,10 +110,10 @@ async fn subscription_runs_only_on_the_writes_branch_and_never_skips_changes() {
     cluster.start_node(&node).await;
     let output = cluster.run_command(&["endpoint", "set", "shop", "writes", "--branch=restored"]).await;
     assert!(output.stdout.contains("Subscription postgres.feed is disabled"), "{output:?}");
-    // This branch has applied as much as `restored`, but less than the target before it.
-    assert_eq!(move_writes("staging").await, json!(["postgres.feed"]));
+    move_writes("staging").await;
     publisher.run_sql(INSERT_EVENTS).unwrap();
-    assert_eq!(move_writes("current").await, json!(null));
+    move_writes("current").await;
+    cluster.run_sql("shop", "ALTER SUBSCRIPTION feed ENABLE").await;
     publish_events("shop/current").await;
     for (branch, expected_count) in [("shop/staging", "20"), ("shop/restored", "20"), ("shop/main", "30")] {
         assert_eq!(cluster.run_sql(branch, COUNT_EVENTS).await, expected_count, "{branch}");
