@@ -13,6 +13,7 @@ tests:
       - { series: branchline_page_server_failed_cleanups_total, values: 0x9 1+1x90 }
       - { series: branchline_certificate_expiry_timestamp_seconds, values: 9000000x9 2000000x90 }
       - { series: 'branchline_expected_time_to_full_speed_seconds{database="shop"}', values: 60x9 61x90 }
+      - { series: branchline_endpoint_archiving_paused, values: 0x9 1x90 }
       - { series: branchline_missing_standbys, values: 0x9 1x90 }
     promql_expr_test:
       - expr: count(ALERTS)
@@ -22,6 +23,7 @@ tests:
         eval_time: 90m
         exp_samples:
           - { labels: '{alertname="ArchiveLagging"}', value: 1 }
+          - { labels: '{alertname="ArchivingAwaitsSwap"}', value: 1 }
           - { labels: '{alertname="CertificateExpiring"}', value: 1 }
           - { labels: '{alertname="CleanupFailing"}', value: 1 }
           - { labels: '{alertname="EndpointUnavailable"}', value: 1 }

@@ -38,6 +38,10 @@ groups:
         expr: min by (database) (branchline_missing_standbys) > 0
         for: 30m
         labels: { severity: ticket }
+      - alert: ArchivingAwaitsSwap
+        expr: max by (database) (branchline_endpoint_archiving_paused) == 1
+        for: 15m
+        labels: { severity: ticket }
       - alert: CleanupFailing
         expr: increase(branchline_page_server_failed_cleanups_total[10m]) > 0
         for: 1h

@@ -34,14 +34,32 @@ segment under the current timeline's name, and the recovery test failed on its s
 
 ## Aliases
 
-A history file whose last timeline ends at `FFFFFFFF/FFFFFFFF` makes recovery stay on that timeline. It solves two problems:
+A history file whose last timeline ends at `FFFFFFFF/FFFFFFFF` makes recovery stay on that timeline. A promotion takes the first
+number after its recovery target that has no history file. Creating a file for each number that other branches hold would put one
+`fopen` for each of them in the pause. The standby's target is such an alias just below its allocated number instead.
 
-- `writes` returns to a branch with a lower timeline. An alias becomes the last history file, so `latest` follows it.
-- A promotion takes the first number after its recovery target that has no history file. Creating a file for each
-  number that other branches hold would put one `fopen` for each of them in the pause. The standby's target is an alias
-  just below its allocated number instead.
+## A server below the highest timeline
 
-A stock standby can pick an alias as its target, so later histories name it (bug-705-replica-at-swap.md).
+`writes` can return to a branch with a lower timeline, and a restore of etcd leaves every server below the numbers that it skips. The
+first design archived an alias as the last history file. A base backup of that server then needed every history file up to the
+alias. If the destination had changed or had lost them, stock recovery succeeded with 1,000 of 2,000 rows (bug 3044).
+
+|Option|Result|
+|---|---|
+|Resend the files when the archiver's settings change, ascending, until one is refused|A destination that was used before refused the first, and lacked the last (3222)|
+|The same, descending|The mirror image (3321)|
+|Resend each file by itself|PostgreSQL spends 2 s on each refusal, so segments had to precede the last of 128 files (4141). A change before an upgrade (4142), inside a script, or by deletion was never noticed|
+|Store each history file, and resend those bytes|Not built. It still cannot know when|
+|Archive only on the highest timeline|Chosen|
+
+`Schedule::begin_attempt` enforces that rule. A start takes a new timeline if its own is outdated. A running server reports the
+need in its status, and the leader swaps it. We had rejected this as a swap that nobody requested, although it was the documented
+workaround. The archive now gets no alias above a server's timeline, and no name is passed twice with different contents, except
+after a restore of etcd. The first timeline after such a restore waits for a backup, because a second restore of the same backup
+would not skip its number.
+
+The costs are one swap, which ends replication connections and sessions that cannot move, and a pause of archiving until it ends.
+`every_base_backup_recovers_after_random_changes_of_the_archiving_server` checks the rule with stock recovery.
 
 ## Unknown outcomes
 

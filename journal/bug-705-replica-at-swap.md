@@ -19,7 +19,7 @@ segment is now read up to the committed position.
 **Left.** A replica whose connection breaks while it fetches these files can choose one as its target, and needs a restart.
 That is from reading, and was not reproduced.
 
-**Cost.** A field in the archiving cursor.
+**Since then** the archive has [no aliases](archive-command.md#a-server-below-the-highest-timeline), so only the derived files remain.
 
-**Tests.** `stock_replica_follows_a_swap_after_test_branches`, `replica_with_restore_command_keeps_streaming_after_an_alias`,
-`replica_catches_up_after_history_with_an_alias_is_archived` and `alias_has_an_unused_number_and_is_in_later_histories`.
+**Tests.** `stock_replica_follows_a_swap_after_test_branches`, `replica_with_restore_command_keeps_streaming_after_return_of_writes` and
+`replica_catches_up_after_return_of_writes_and_swap`.

@@ -1,6 +1,8 @@
 """Stock PostgreSQL recovers from base backups and the files of `archive_command`."""
 
+import random
 import signal
+import subprocess
 import time
 
 from psycopg.conninfo import make_conninfo
@@ -49,6 +51,7 @@ from reproductions.support.stock import StockServer, create_shared_directory, ge
 SEGMENT_NAME_LENGTH = 24
 RUN_BACKUP = ("SELECT pg_backup_start('test', true)", "SELECT lsn IS NOT NULL FROM pg_backup_stop()")
 ARCHIVER_QUERY = "SELECT last_archived_wal, last_failed_wal FROM pg_stat_archiver"
+SEED = 1
 CIPHER = "openssl enc -aes-256-ctr -pbkdf2 -k secret"
 
 
@@ -433,6 +436,80 @@ def check_new_backup_recovers_behind_many_refused_history_files(context):
     assert_new_backup_recovers_after_swap(context, cluster, uri, directory)
 
 
+@define_case(timeout_seconds=240)
+def check_archive_loses_nothing_while_transaction_delays_automatic_swap(context):
+    """Trigger: a transaction stays open on main from the moment at which `writes` returns to it.
+
+    Control: `writes` moves to a new branch instead, whose server needs no swap.
+    """
+    cluster, archive_directory, uri = start_archiving_database(context)
+    backup = StockServer(context).copy_base_backup(uri, "--wal-method=none")
+    cluster.require_command("restore", "shop", "--at", "now", "--name", "restored", "--route", "writes")
+    require_condition(wait_for_archive(uri, archive_directory), "the restored branch archives no segment")
+    start_test_branch(cluster, "later")
+    branch, restored_uri = "main" if context.should_inject_fault else "later", cluster.get_uri("shop/restored")
+    pid, connection = cluster.get_compute(f"shop/{branch}")["pid"], context.open_connection(uri)
+    move = start_thread(cluster.require_command, "endpoint", "set", "shop", "writes", "--branch", branch)
+    is_fenced = wait_until(lambda: run_query(restored_uri, "SHOW transaction_read_only") == [("on",)], 60, 0.01)
+    require_condition(is_fenced, "the move did not begin")
+    with connection.transaction():
+        connection.execute(INSERT_ORDERS)
+        [(name,)] = run_statement(connection, "SELECT pg_walfile_name(pg_switch_wal() - 1)")
+        move.result()
+        if context.should_inject_fault:
+            assert_true(not (archive_directory / name).exists(), f"segment {name} was archived before the swap")
+    assert_true(wait_for_archive(uri, archive_directory, 90), "archiving has not resumed")
+    assert_equal("the server was swapped", cluster.get_compute("shop")["pid"] != pid, context.should_inject_fault)
+    assert_backup_recovers(backup, archive_directory, uri)
+
+
+@define_case(timeout_seconds=400)
+def check_every_base_backup_recovers_after_random_changes_of_the_archiving_server(context):
+    """Trigger: `writes` moves among three branches in random order, between swaps and crashes. Control: it stays on main.
+
+    A base backup follows each step. Stock recovery of each gets only the files that were archived after its start, as
+    from a new destination. It must give the rows of its branch, or of any branch if it precedes the forks.
+    """
+    cluster, archive_directory, uri = start_archiving_database(context)
+    generator, branches, backups = random.Random(SEED), ["first", "second", "main"], []
+
+    def take_backup(branch):
+        require_condition(wait_for_archive(uri, archive_directory, 90), f"{branches[-1]} archives no segment")
+        earlier_paths = set(archive_directory.iterdir())
+        backups.append((branch, StockServer(context).copy_base_backup(uri, "--wal-method=none"), earlier_paths))
+
+    def move_writes(branch):
+        cluster.require_command("endpoint", "set", "shop", "writes", "--branch", branch)
+        branches.append(branches.pop(branches.index(branch)))
+        run_query(uri, f"INSERT INTO orders VALUES ({generator.getrandbits(31)})", "SELECT pg_switch_wal()")
+
+    take_backup(None)
+    for branch in branches[:2]:
+        start_test_branch(cluster, branch)
+    for event in generator.sample(["none", "none", "swap", "crash"], 4):
+        move_writes(generator.choice(branches[:2]) if context.should_inject_fault else "main")
+        if event == "crash":
+            crash_server(cluster, "shop")
+            wait_for_query(uri, COUNT_ORDERS)
+        take_backup(branches[-1])
+        if event == "swap":
+            cluster.require_command("swap", "shop")
+    for branch in branches.copy() if context.should_inject_fault else ["main"]:
+        move_writes(branch)
+        require_condition(wait_for_archive(uri, archive_directory, 90), f"{branch} archives no segment")
+        expected_rows = run_query(uri, "SELECT count(*), sum(id) FROM orders")
+        for _, backup, earlier_paths in (entry for entry in backups if entry[0] in (None, branch)):
+            directory, server = create_shared_directory(context), StockServer(context)
+            for path in set(archive_directory.iterdir()) - earlier_paths:
+                (directory / path.name).symlink_to(path)
+            subprocess.run(["cp", "-aT", backup.data_directory, server.data_directory], check=True)
+            assert_true(server.recover_from_archive(directory), f"stock recovery failed: {server.read_errors()}")
+            rows = run_query(server.uri, "SELECT count(*), sum(id) FROM orders")
+            assert_equal(f"recovered rows of {branch=} with seed={SEED}", rows, expected_rows)
+            server.stop_server("immediate")
+    assert_true(not (archive_directory / "conflicts").exists(), "a name was archived with two contents")
+
+
 def assert_backup_recovers(backup, archive_directory, uri):
     has_recovered = backup.recover_from_archive(archive_directory, hot_standby="off")
     assert_true(has_recovered, f"stock recovery failed: {backup.read_errors()}")
@@ -658,7 +735,7 @@ def check_base_backup_is_usable_after_a_crash_truncates_an_archived_file(context
 
 
 @define_case(timeout_seconds=150)
-def check_replica_with_restore_command_keeps_streaming_after_an_alias(context):
+def check_replica_with_restore_command_keeps_streaming_after_return_of_writes(context):
     """Trigger: a stock replica streams from main and also reads the archive. `writes` moves to a branch and back, the
     replica restarts, and main is swapped.
 
@@ -681,7 +758,7 @@ def check_replica_with_restore_command_keeps_streaming_after_an_alias(context):
 
 
 @define_case(timeout_seconds=150)
-def check_replica_catches_up_after_history_with_an_alias_is_archived(context):
+def check_replica_catches_up_after_return_of_writes_and_swap(context):
     """Trigger: `writes` moves to a branch and back. A streaming replica is stopped until main's next history is archived.
 
     Control: `writes` does not move.

@@ -9,6 +9,7 @@ use branchline_log::GetWriterCommit;
 use branchline_rpc::RpcRouter;
 use branchline_rpc::calls::access::ListRoleMemberships;
 use branchline_rpc::calls::agent::*;
+use branchline_rpc::calls::archiving::CheckArchiveTimeline;
 use branchline_rpc::calls::conditional::{Conditional, WaitForConditionalCalls};
 use branchline_rpc::calls::subscriptions::{DisableSubscriptions, ListDisabledSubscriptions};
 use branchline_types::{Error, Result};
@@ -98,6 +99,9 @@ pub fn build_routes(agent: &Arc<Agent>) -> Router {
         })
         .add_handler(|agent, AllowWrites { branch, route_version }| async move {
             agent.get_primary(branch).await?.server.shared.set_write_fence(route_version, WriteFence::None)
+        })
+        .add_handler(|agent, CheckArchiveTimeline { branch }| async move {
+            agent.get_primary(branch).await?.server.wal_service.get_archive_queue().check_timeline().await
         })
         .add_handler(|agent, ListDisabledSubscriptions { branch }| async move {
             list_disabled_subscriptions(&agent.get_primary(branch).await?.server.admin).await

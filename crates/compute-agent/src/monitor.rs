@@ -40,6 +40,7 @@ pub async fn monitor_primary(
         tokio::join!(
             report_state(server, status),
             report_idleness(server, status),
+            server.wal_service.get_archive_queue().report_outdated_timeline(status),
             truncate_notification_queue(server),
             follow_settings(&records.databases, branch, server),
             owner_role::follow_token(records, branch, server),

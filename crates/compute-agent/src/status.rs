@@ -54,6 +54,11 @@ impl StatusPublisher {
         self.status.send_if_modified(|status| std::mem::replace(&mut status.is_stalled, is_stalled) != is_stalled);
     }
 
+    pub fn set_needs_new_timeline(&self, is_needed: bool) {
+        self.status
+            .send_if_modified(|status| std::mem::replace(&mut status.needs_new_timeline, is_needed) != is_needed);
+    }
+
     pub fn is_idle(&self) -> bool {
         self.status.borrow().idle_since.is_some()
     }

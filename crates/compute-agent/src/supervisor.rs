@@ -63,6 +63,7 @@ impl Supervisor<'_> {
             is_queued: false,
             is_stalled: false,
             idle_since: None,
+            needs_new_timeline: false,
             backpressure: None,
             storage_fault: None,
             cache: Default::default(),

@@ -132,16 +132,9 @@ impl Handler {
         (&mut socket).take(MAX_REQUEST_BYTES).read_to_string(&mut request).await?;
         let reply = if !self.server.is_primary() {
             Ok(None)
-        } else if let Some((checksum, archived_name)) =
-            request.strip_prefix(ARCHIVE_REQUEST).and_then(|text| text.split_once(' '))
-            && let Ok(settings_checksum) = checksum.parse()
-        {
+        } else if let Some(archived_name) = request.strip_prefix(ARCHIVE_REQUEST) {
             let archiver = ArchiverProcess::open_peer(&socket);
-            Ok(self
-                .archive_queue
-                .prepare_next_file(archived_name, archiver, settings_checksum)
-                .await
-                .map(String::into_bytes))
+            Ok(self.archive_queue.prepare_next_file(archived_name, archiver).await.map(String::into_bytes))
         } else if let Some((timeline, lsn)) = self.origin.identity.segment_size.parse_file_name(&request) {
             self.restore_segment(request, timeline, lsn).await
         } else {
@@ -200,14 +193,9 @@ impl Handler {
             self.verify_segment(name, timeline, lsn).await;
             return Ok(None);
         }
-        // An unfinished segment without a local file belongs to a timeline that ended before `start_lsn`, or to an alias
-        // that ended at this server's promotion. The archiver's history file names such aliases.
-        let identity = &self.origin.identity;
-        let is_alias = identity.segment_size.parse_file_name(&name).is_some_and(|(timeline, _)| {
-            timeline > identity.timeline && self.archive_timeline.is_some_and(|own_timeline| timeline < own_timeline)
-        });
+        // An unfinished segment without a local file belongs to a timeline that ended before `start_lsn`.
         let committed_lsn = self.server.get_committed_lsn();
-        let read_end_lsn = if end_lsn <= committed_lsn || is_alias { end_lsn.min(committed_lsn) } else { start_lsn };
+        let read_end_lsn = if end_lsn <= committed_lsn { end_lsn } else { start_lsn };
         if read_end_lsn <= lsn {
             return Ok(None);
         }

@@ -153,6 +153,7 @@ pub async fn move_endpoint(
     };
     let diverged =
         describe_diverged_commits(controller, previous_branch, endpoint.branch).await.map_err(report_route)?;
+    endpoint_transfer::wait_for_archive_timeline(controller, endpoint.branch).await;
     Ok(Some(diverged.add_report(report)))
 }
 

@@ -44,16 +44,6 @@ impl TimelineHistory {
         self.0.push((timeline, end_lsn));
     }
 
-    /// Adds `alias` as a timeline without WAL, if the timeline before it satisfies `is_aliased`.
-    pub fn insert_alias(&mut self, alias: u32, is_aliased: impl Fn(u32) -> bool) {
-        if let Err(index @ 1..) = self.0.binary_search_by_key(&alias, |(timeline, _)| *timeline) {
-            let (previous_timeline, end_lsn) = self.0[index - 1];
-            if is_aliased(previous_timeline) {
-                self.0.insert(index, (alias, end_lsn));
-            }
-        }
-    }
-
     /// Returns a history for `timeline` that leads to the same WAL as `self`, the history of `current_timeline`.
     ///
     /// A `timeline` above `current_timeline` becomes an alias: it begins at `Lsn::MAX`, so recovery that targets it

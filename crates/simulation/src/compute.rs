@@ -169,6 +169,7 @@ impl Agent {
             is_queued: false,
             is_stalled: false,
             idle_since,
+            needs_new_timeline: false,
             backpressure,
             storage_fault,
             cache: Default::default(),

@@ -126,6 +126,7 @@ pub async fn report_statuses(metadata: Metadata) -> Result<()> {
             is_queued: false,
             is_stalled: false,
             idle_since: None,
+            needs_new_timeline: false,
             backpressure: None,
             storage_fault: None,
             cache: Default::default(),

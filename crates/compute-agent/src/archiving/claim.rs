@@ -82,9 +82,8 @@ impl ClaimHolder {
     }
 
     async fn has_attempt_ended(&self, claim: &ArchiverClaim) -> Result<bool> {
-        let Some(name) = &claim.node else { return Ok(true) };
         // An operator has removed the node.
-        let Some(node) = self.context.metadata.get_record::<NodeRecord>(name).await? else { return Ok(true) };
+        let Some(node) = self.context.metadata.get_record::<NodeRecord>(&claim.node).await? else { return Ok(true) };
         let address = &node.control_address;
         match self.context.rpc.send_call(address, &HasArchiveAttempt { owner: claim.owner }, PROBE_TIMEOUT).await {
             Ok(has_attempt) => Ok(!has_attempt),
@@ -99,7 +98,7 @@ impl ClaimHolder {
         claim.take_if(|claim| claim.owner == self.id);
         if is_needed {
             self.active_archivers.0.lock().insert(self.id);
-            let node = Some(self.context.name.clone());
+            let node = self.context.name.clone();
             *claim = Some(ArchiverClaim { owner: self.id, version: rand::random(), node });
         }
     }

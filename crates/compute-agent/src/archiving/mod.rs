@@ -2,7 +2,7 @@
 //!
 //! PostgreSQL's archiver asks for one file at a time. Progress is in etcd and the contents come from the committed log,
 //! so any later server continues where this one ended, and a name always has the same contents. Only the target of
-//! `writes` gets files.
+//! `writes` gets files, and only on the archive's highest timeline. Otherwise it asks the controller for a swap.
 
 mod claim;
 mod command_processes;
@@ -21,7 +21,7 @@ use branchline_postgres_format::TimelineHistory;
 use branchline_types::{BranchId, Error, Lsn, Result};
 use futures::future::try_join_all;
 use rustix::process::Signal;
-use tokio::sync::Mutex;
+use tokio::sync::{Mutex, watch};
 use tokio::time::{Instant, sleep};
 
 pub use self::claim::ActiveArchivers;
@@ -32,6 +32,7 @@ pub use self::timelines::{allocate_timeline, configure_promotion, format_history
 use crate::cluster_client::ClusterClient;
 use crate::directory::ServerDirectory;
 use crate::segment_reader::SegmentReader;
+use crate::status::StatusPublisher;
 
 const RETRY_DELAY: Duration = Duration::from_secs(1);
 const STATUS_SCAN_INTERVAL: Duration = Duration::from_millis(400);
@@ -56,8 +57,6 @@ struct Attempt {
 struct QueueState {
     attempt: Option<Attempt>,
     archiver: Option<ArchiverProcess>,
-    /// Of the archiver's settings that name its destination.
-    settings_checksum: u32,
     /// The last attempt's file and whether it succeeded, until etcd has recorded that.
     outcome: Option<(WalFile, bool)>,
     archived_lsn: Lsn,
@@ -82,6 +81,7 @@ pub struct ArchiveQueue {
     state: Mutex<QueueState>,
     claim_holder: ClaimHolder,
     has_backlog: AtomicBool,
+    needs_new_timeline: watch::Sender<bool>,
     shutdown_deadline: OnceLock<Instant>,
 }
 
@@ -113,12 +113,31 @@ impl ArchiveQueue {
             state: Mutex::default(),
             claim_holder: ClaimHolder::new(cluster.context.clone(), cluster.active_archivers.clone()),
             has_backlog: AtomicBool::new(false),
+            needs_new_timeline: watch::Sender::new(false),
             shutdown_deadline: OnceLock::new(),
         })
     }
 
     pub fn has_backlog(&self) -> bool {
         self.has_backlog.load(Ordering::Relaxed)
+    }
+
+    /// Returns whether the server needs a new timeline, without waiting for the archiver's next request.
+    pub async fn check_timeline(&self) -> Result<bool> {
+        let Some(timeline) = self.timeline else { return Ok(false) };
+        let archiving = self.metadata.get_required::<ArchivingRecord>(&self.branch.get_database()).await?;
+        let is_outdated = archiving.is_outdated_timeline(timeline);
+        self.needs_new_timeline.send_replace(is_outdated);
+        Ok(is_outdated)
+    }
+
+    /// It never returns.
+    pub async fn report_outdated_timeline(&self, status: &StatusPublisher) {
+        let mut receiver = self.needs_new_timeline.subscribe();
+        receiver.mark_changed();
+        while receiver.changed().await.is_ok() {
+            status.set_needs_new_timeline(*receiver.borrow_and_update());
+        }
     }
 
     pub fn begin_shutdown(&self) {
@@ -194,18 +213,9 @@ impl ArchiveQueue {
 
     /// Ends the previous attempt, and returns the name of the file in `pg_wal` that the archiver must archive next.
     /// `archived_name` is the file that it has archived since its last call, or empty.
-    pub async fn prepare_next_file(
-        &self,
-        archived_name: &str,
-        archiver: Option<ArchiverProcess>,
-        settings_checksum: u32,
-    ) -> Option<String> {
+    pub async fn prepare_next_file(&self, archived_name: &str, archiver: Option<ArchiverProcess>) -> Option<String> {
         let mut state = self.state.lock().await;
         state.archiver = archiver;
-        if std::mem::replace(&mut state.settings_checksum, settings_checksum) != settings_checksum {
-            // A new destination may need history files.
-            state.idle_until_lsn = Lsn::ZERO;
-        }
         self.advance_queue(&mut state, archived_name).await.unwrap_or_else(|error| {
             tracing::warn!(%error, "no file was passed to the archiver");
             state.retry_time = Some(Instant::now() + RETRY_DELAY);
@@ -219,6 +229,7 @@ impl ArchiveQueue {
         if !has_duty {
             // Another branch can archive a history file meanwhile.
             state.idle_until_lsn = Lsn::ZERO;
+            self.needs_new_timeline.send_replace(false);
         }
         let has_backlog = has_duty && self.server.get_committed_lsn() >= state.idle_until_lsn;
         self.has_backlog.store(has_backlog, Ordering::Relaxed);
@@ -239,7 +250,9 @@ impl ArchiveQueue {
         if let Some(attempt) = &state.attempt {
             return Ok(Some(attempt.name.clone()));
         }
-        let Some(name) = state.backup_name.take_if(|_| may_archive) else { return Ok(None) };
+        let Some(name) = state.backup_name.take_if(|_| may_archive && !*self.needs_new_timeline.borrow()) else {
+            return Ok(None);
+        };
         state.last_backup = Some((name.clone(), now));
         Ok(Some(name))
     }
@@ -274,6 +287,9 @@ impl ArchiveQueue {
     async fn update_schedule(&self, state: &mut QueueState, should_begin: bool) -> Result<()> {
         let (mut schedule, mut transaction) = self.load_schedule().await?;
         let stored = schedule.clone();
+        if should_begin {
+            self.needs_new_timeline.send_replace(schedule.has_outdated_timeline());
+        }
         let should_begin = should_begin && self.claim_holder.may_claim(schedule.archiving.claim.as_ref());
         if !should_begin && state.outcome.is_none() {
             return Ok(());
@@ -284,7 +300,6 @@ impl ArchiveQueue {
         let mut attempt = None;
         if should_begin {
             let mut next_schedule = schedule.clone();
-            next_schedule.set_destination(state.settings_checksum);
             match self.begin_attempt(&mut next_schedule).await {
                 Ok(next_attempt) => (schedule, attempt) = (next_schedule, next_attempt),
                 // The outcome is recorded regardless, and the next request reports the error.

@@ -1,10 +1,6 @@
 //! Chooses the next file to archive, without I/O.
 
-use std::ops::Range;
-
-use branchline_metadata::records::{
-    ArchiveDestination, ArchivingCursorRecord, ArchivingRecord, PendingWalFile, WalFile,
-};
+use branchline_metadata::records::{ArchivingCursorRecord, ArchivingRecord, PendingWalFile, WalFile};
 use branchline_postgres_format::{SegmentSize, TimelineHistory};
 use branchline_types::Lsn;
 
@@ -12,10 +8,6 @@ use branchline_types::Lsn;
 const MAX_BACKOFF_EXPONENT: u32 = 12;
 /// Bounds the size of the record in etcd, and exceeds the number of timelines that a restore of etcd skips.
 const MAX_PENDING_FILE_COUNT: usize = 256;
-/// After this many backoffs of a resent history file, between which other files were archived, the destination has it.
-const MAX_RESENT_REFUSAL_COUNT: u32 = 3;
-/// With this many refused resent files, segments precede the remaining ones, because the command may refuse them all.
-const MAX_URGENT_RESENT_FILE_COUNT: usize = 8;
 
 /// The WAL that the branch or one of its ancestors contributes.
 #[derive(Clone)]
@@ -39,8 +31,7 @@ impl Schedule {
     /// Records the outcome of an attempt. Only a success ends a file's attempts, and a refused file blocks later ones: a
     /// refusal does not tell a complete copy from a partial or an absent one.
     pub fn finish_attempt(&mut self, file: WalFile, is_archived: bool) {
-        let (is_deferrable, is_resent) = (self.is_deferrable(file), self.is_resent(file));
-        let resent_file_count = self.count_resent_files();
+        let is_deferrable = self.is_deferrable(file);
         let pending_files = &mut self.archiving.pending_files;
         let Some(index) = pending_files.iter().position(|pending| pending.file == file) else { return };
         let pending = &mut pending_files[index];
@@ -54,80 +45,37 @@ impl Schedule {
             if pending.backoff_file_count == 0 {
                 pending.backoff_file_count = 1 << (3 * pending.refusal_count).min(MAX_BACKOFF_EXPONENT);
                 pending.refusal_count += 1;
-                if is_resent {
-                    // Staggers the retries, so that the refusals of all resent files do not precede one segment.
-                    pending.backoff_file_count += resent_file_count as u32 - 1;
-                }
             }
-            if is_resent && pending.refusal_count >= MAX_RESENT_REFUSAL_COUNT {
-                pending_files.remove(index);
-            } else {
-                // Refused files are retried in rotation.
-                pending_files[index..].rotate_left(1);
-            }
+            // Refused files are retried in rotation.
+            pending_files[index..].rotate_left(1);
         }
     }
 
-    /// Recovery probes every number after the timeline of its base backup. If the branch is on a timeline before the last
-    /// history file, a new destination therefore needs the files in between.
-    pub fn set_destination(&mut self, settings_checksum: u32) {
-        let archiving = &mut self.archiving;
-        let destination = archiving.destination.get_or_insert(ArchiveDestination {
-            settings_checksum,
-            // An earlier release did not record changes of the destination, which can therefore lack any history file.
-            first_timeline: archiving.last_history_timeline + 1,
-            resent_timelines: 0..0,
-        });
-        let ArchiveDestination { first_timeline, resent_timelines, .. } = destination;
-        if std::mem::replace(&mut destination.settings_checksum, settings_checksum) != settings_checksum {
-            *first_timeline = archiving.last_history_timeline + 1;
-            *resent_timelines = 0..0;
-            archiving.pending_files.retain(|pending| !pending.is_resent);
-        }
-        if Range::is_empty(resent_timelines) && self.timeline + 1 < *first_timeline {
-            *resent_timelines = self.timeline + 1..std::mem::replace(first_timeline, self.timeline + 1);
-        }
+    pub fn has_outdated_timeline(&self) -> bool {
+        self.archiving.is_outdated_timeline(self.timeline)
     }
 
-    /// Returns the next history file for a new destination, unless `max_pending_count` resent files are pending. A refusal
-    /// tells nothing about other files, because a destination that was used before can lack any of them.
-    fn take_resent_file(&mut self, max_pending_count: usize) -> Option<WalFile> {
-        if self.count_resent_files() >= max_pending_count {
+    /// Returns the next file, which is pending from then on. A server with an outdated timeline gets none.
+    pub fn begin_attempt(&mut self) -> Option<WalFile> {
+        if self.has_outdated_timeline() {
             return None;
         }
-        let ArchivingRecord { destination, pending_files, .. } = &mut self.archiving;
-        let timelines = destination.as_mut()?.resent_timelines.by_ref();
-        let mut files = timelines.map(|timeline| WalFile::History { timeline });
-        files.rfind(|file| pending_files.iter().all(|pending| pending.file != *file))
-    }
-
-    fn count_resent_files(&self) -> usize {
-        self.archiving.pending_files.iter().filter(|pending| pending.is_resent).count()
-    }
-
-    fn is_resent(&self, file: WalFile) -> bool {
-        self.archiving.pending_files.iter().any(|pending| pending.file == file && pending.is_resent)
-    }
-
-    /// Returns the next file, which is pending from then on.
-    pub fn begin_attempt(&mut self) -> Option<WalFile> {
         let index = self.find_pending_index(false).or_else(|| self.add_pending_file());
         let index = index.or_else(|| self.find_pending_index(true))?;
         Some(self.archiving.pending_files[index].file)
     }
 
     /// After a restore of etcd, the archive may hold other contents under a lost timeline's number, so that the command
-    /// refuses it for good. Recovery needs only the existence of such a file, because an alias follows it.
+    /// refuses it for good. Recovery needs only the existence of such a file, because a higher timeline follows it.
     fn is_deferrable(&self, file: WalFile) -> bool {
         matches!(file, WalFile::History { timeline } if self.archiving.may_have_history_file(timeline))
-            || self.is_resent(file)
     }
 
     /// Returns the same contents for each attempt of a pending history file, unless it is deferrable.
     pub fn encode_history(&self, timeline: u32) -> Vec<u8> {
         let pending = self.archiving.pending_files.iter().find(|pending| pending.file == WalFile::History { timeline });
         let stored = pending.and_then(|pending| pending.history.clone());
-        stored.map_or_else(|| self.build_history(timeline).encode_file(), String::into_bytes)
+        stored.map_or_else(|| self.history.derive_history(self.timeline, timeline).encode_file(), String::into_bytes)
     }
 
     /// Returns the LSN below which every segment of the branch itself is archived.
@@ -154,58 +102,33 @@ impl Schedule {
 
     fn add_pending_file(&mut self) -> Option<usize> {
         let own_files = self.archiving.pending_files.iter().filter(|pending| self.is_in_lineage(pending.file));
-        if own_files.filter(|pending| !pending.is_resent).count() >= MAX_PENDING_FILE_COUNT {
+        if own_files.count() >= MAX_PENDING_FILE_COUNT {
             return None;
         }
-        let (file, is_resent) = (self.take_history_file().map(|file| (file, false)))
-            .or_else(|| Some((self.take_resent_file(MAX_URGENT_RESENT_FILE_COUNT)?, true)))
-            .or_else(|| Some((self.take_segment()?, false)))
-            .or_else(|| Some((self.take_resent_file(MAX_PENDING_FILE_COUNT)?, true)))?;
+        let file = self.take_history_file().or_else(|| self.take_segment())?;
         let history = match file {
-            WalFile::History { timeline } if !is_resent && !self.is_deferrable(file) => {
+            WalFile::History { timeline } if !self.is_deferrable(file) => {
                 Some(String::from_utf8_lossy(&self.encode_history(timeline)).into_owned())
             }
             _ => None,
         };
-        let pending = PendingWalFile { file, history, refusal_count: 0, backoff_file_count: 0, is_resent };
+        let pending = PendingWalFile { file, history, refusal_count: 0, backoff_file_count: 0 };
         self.archiving.pending_files.push(pending);
         Some(self.archiving.pending_files.len() - 1)
     }
 
     /// Stock recovery follows the last of the consecutive history files. So the numbers that other branches have taken
-    /// get files too, and an alias is added if the last file leads to another branch.
+    /// get files too.
     ///
     /// They are archived in descending order. A standby that found only some of them would choose the last as its
     /// target, and refuse the real timeline for not being its child.
     fn take_history_file(&mut self) -> Option<WalFile> {
         let archiving = &mut self.archiving;
-        if archiving.remaining_history_timelines.is_empty() && archiving.recovery_timeline != self.timeline {
-            let mut last_timeline = self.timeline;
-            if last_timeline <= archiving.last_history_timeline || archiving.may_have_history_file(last_timeline) {
-                // No branch has this number, so no segment will.
-                archiving.last_timeline += 1;
-                last_timeline = archiving.last_timeline;
-                self.parts.last_mut()?.cursor.aliases.push(last_timeline);
-            }
-            archiving.remaining_history_timelines = archiving.last_history_timeline + 1..last_timeline + 1;
-            archiving.last_history_timeline = last_timeline;
-            archiving.recovery_timeline = self.timeline;
+        if archiving.remaining_history_timelines.is_empty() {
+            archiving.remaining_history_timelines = archiving.last_history_timeline + 1..self.timeline + 1;
+            archiving.last_history_timeline = self.timeline;
         }
         archiving.remaining_history_timelines.next_back().map(|timeline| WalFile::History { timeline })
-    }
-
-    /// Returns the archive's history of `timeline`. It names the earlier aliases of its branches, because a standby that
-    /// has chosen one as its target follows only that alias's children.
-    fn build_history(&self, timeline: u32) -> TimelineHistory {
-        let mut history = self.history.derive_history(self.timeline, timeline);
-        for LogPart { cursor, .. } in &self.parts {
-            for &alias in cursor.aliases.iter().filter(|alias| **alias < timeline) {
-                history.insert_alias(alias, |previous| {
-                    cursor.timelines.contains(&previous) || cursor.aliases.contains(&previous)
-                });
-            }
-        }
-        history
     }
 
     /// A segment has the name of the timeline on which it ends.
@@ -245,12 +168,7 @@ mod tests {
         let fork_lsn = Lsn(2 * MEGABYTE + 80);
         let build_part = |timeline: u32, index, end_lsn| {
             let branch = BranchId::new(DatabaseId(1), timeline.into());
-            let cursor = ArchivingCursorRecord {
-                branch,
-                timelines: vec![timeline],
-                aliases: Vec::new(),
-                next_lsn: Lsn(index * MEGABYTE),
-            };
+            let cursor = ArchivingCursorRecord { branch, timelines: vec![timeline], next_lsn: Lsn(index * MEGABYTE) };
             LogPart { cursor, end_lsn }
         };
         let mut history = TimelineHistory::default();
@@ -259,12 +177,10 @@ mod tests {
             database: DatabaseId(1),
             last_timeline: 3,
             last_history_timeline: 1,
-            recovery_timeline: 1,
             remaining_history_timelines: 0..0,
             pending_files: Vec::new(),
             lost_timelines: Vec::new(),
             claim: None,
-            destination: None,
         };
         let parts = vec![build_part(1, 1, fork_lsn), build_part(3, 2, Lsn(5 * MEGABYTE + 8))];
         Schedule { archiving, parts, segment_size: SegmentSize::DEFAULT, timeline: 3, history }
@@ -286,109 +202,15 @@ mod tests {
     }
 
     #[test]
-    fn alias_has_an_unused_number_and_is_in_later_histories() {
+    fn outdated_timeline_archives_nothing_and_its_successor_omits_nothing() {
         let mut schedule = build_schedule();
         // Timeline 4 has been the target of `writes`, and a test branch has timeline 5.
-        schedule.archiving.last_history_timeline = 4;
-        schedule.archiving.recovery_timeline = 4;
-        schedule.archiving.last_timeline = 5;
-        assert_eq!(run_attempts(&mut schedule, |_| true)[..2], [6, 5].map(|timeline| WalFile::History { timeline }));
+        (schedule.archiving.last_history_timeline, schedule.archiving.last_timeline) = (4, 6);
+        assert_eq!(schedule.begin_attempt(), None);
         schedule.history.add_entry(3, Lsn(5 * MEGABYTE));
-        schedule.timeline = 7;
-        let mut expected = schedule.history.clone();
-        expected.add_entry(6, Lsn(5 * MEGABYTE));
-        assert_eq!(schedule.build_history(7), expected);
-    }
-
-    /// Returns a schedule of timeline 3 that has archived everything, and an alias with the number 6.
-    fn build_schedule_behind_alias() -> Schedule {
-        let mut schedule = build_schedule();
-        let archiving = &mut schedule.archiving;
-        (archiving.last_history_timeline, archiving.recovery_timeline, archiving.last_timeline) = (4, 4, 5);
-        schedule.set_destination(1);
-        run_attempts(&mut schedule, |_| true);
-        schedule.set_destination(1);
-        assert_eq!(schedule.begin_attempt(), None);
-        schedule
-    }
-
-    #[test]
-    fn new_destination_gets_the_history_files_after_the_current_timeline_also_after_an_outage() {
-        let mut schedule = build_schedule_behind_alias();
-        for settings_checksum in [2, 3] {
-            schedule.set_destination(settings_checksum);
-            assert_eq!(run_attempts(&mut schedule, |_| false), []);
-        }
-        // The outage has rotated the refused files.
-        assert_eq!(run_attempts(&mut schedule, |_| true), [4, 6, 5].map(|timeline| WalFile::History { timeline }));
-        schedule.set_destination(3);
-        assert_eq!(schedule.begin_attempt(), None);
-    }
-
-    #[test]
-    fn record_without_destination_resends_the_history_files_after_the_current_timeline_once() {
-        let mut schedule = build_schedule_behind_alias();
-        schedule.archiving.destination = None;
-        schedule.set_destination(1);
-        assert_eq!(run_attempts(&mut schedule, |_| true), [6, 5, 4].map(|timeline| WalFile::History { timeline }));
-        schedule.set_destination(1);
-        assert_eq!(schedule.begin_attempt(), None);
-    }
-
-    #[test]
-    fn first_destination_gets_each_file_once() {
-        let mut schedule = build_schedule();
-        schedule.set_destination(1);
-        assert_eq!(run_attempts(&mut schedule, |_| true), list_expected_files());
-        schedule.set_destination(1);
-        assert_eq!(schedule.begin_attempt(), None);
-    }
-
-    #[test]
-    fn destination_that_has_the_history_files_may_refuse_them() {
-        let mut schedule = build_schedule_behind_alias();
-        schedule.set_destination(2);
-        schedule.parts[1].end_lsn = Lsn(25 * MEGABYTE);
-        assert_eq!(run_attempts(&mut schedule, |file| matches!(file, WalFile::Segment { .. })).len(), 20);
-        schedule.set_destination(2);
-        assert_eq!(schedule.begin_attempt(), None);
-    }
-
-    #[test]
-    fn earlier_destination_gets_the_history_files_that_it_has_missed() {
-        let mut schedule = build_schedule_behind_alias();
-        schedule.set_destination(2);
-        let archived_files = run_attempts(&mut schedule, |file| file != WalFile::History { timeline: 4 });
-        assert_eq!(archived_files, [6, 5].map(|timeline| WalFile::History { timeline }));
-    }
-
-    #[test]
-    fn refused_resent_file_holds_back_no_other() {
-        let files = [6, 5, 4].map(|timeline| WalFile::History { timeline });
-        for refused_file in files {
-            let mut schedule = build_schedule_behind_alias();
-            schedule.set_destination(2);
-            let expected_files: Vec<_> = files.into_iter().filter(|file| *file != refused_file).collect();
-            assert_eq!(run_attempts(&mut schedule, |file| file != refused_file), expected_files);
-        }
-    }
-
-    #[test]
-    fn many_refused_resent_files_hold_back_neither_segments_nor_the_missing_file() {
-        let mut schedule = build_schedule_behind_alias();
-        (schedule.archiving.last_history_timeline, schedule.archiving.last_timeline) = (140, 140);
-        schedule.set_destination(2);
-        schedule.parts[1].end_lsn = Lsn(6 * MEGABYTE);
-        let missing_file = WalFile::History { timeline: 4 };
-        let run_command = |file| file == missing_file || matches!(file, WalFile::Segment { .. });
-        assert_eq!(run_attempts(&mut schedule, run_command), [build_segment(3, 5)]);
-        let archived_files: Vec<_> = (0..3).flat_map(|_| run_attempts(&mut schedule, run_command)).collect();
-        assert_eq!(archived_files, [missing_file]);
-        schedule.parts[1].end_lsn = Lsn(500 * MEGABYTE);
-        for _ in 0..20 {
-            assert!(run_attempts(&mut schedule, run_command).len() >= 10 || schedule.begin_attempt().is_none());
-        }
-        assert_eq!(schedule.archiving.pending_files, []);
+        schedule.timeline = 6;
+        let histories = [6, 5].map(|timeline| WalFile::History { timeline });
+        assert_eq!(run_attempts(&mut schedule, |_| true), [&histories, &list_expected_files()[2..]].concat());
     }
 
     #[test]
@@ -420,8 +242,7 @@ mod tests {
     fn segment_that_an_earlier_release_deferred_blocks_later_files() {
         let mut schedule = build_schedule();
         let file = build_segment(1, 0);
-        let pending =
-            PendingWalFile { file, history: None, refusal_count: 3, backoff_file_count: 64, is_resent: false };
+        let pending = PendingWalFile { file, history: None, refusal_count: 3, backoff_file_count: 64 };
         schedule.archiving.pending_files.push(pending);
         assert_eq!(run_attempts(&mut schedule, |other| other != file), []);
         assert_eq!(schedule.get_archived_lsn(), Lsn::ZERO);
@@ -431,6 +252,9 @@ mod tests {
     fn history_file_of_a_lost_timeline_stays_pending_after_any_number_of_refusals() {
         let mut schedule = build_schedule();
         schedule.archiving.skip_lost_timelines();
+        assert_eq!(schedule.begin_attempt(), None);
+        schedule.history.add_entry(3, Lsn(1000 * MEGABYTE));
+        schedule.timeline = schedule.archiving.last_timeline + 1;
         schedule.parts[1].end_lsn = Lsn(1000 * MEGABYTE);
         let refused_files = [5, 4].map(|timeline| WalFile::History { timeline });
         for _ in 0..1200 {
@@ -448,7 +272,7 @@ mod tests {
         assert_eq!(schedule.begin_attempt(), Some(WalFile::History { timeline: 3 }));
         let contents = schedule.encode_history(3);
         (schedule.timeline, schedule.history) = (1, TimelineHistory::default());
-        assert_ne!(schedule.build_history(3).encode_file(), contents);
+        assert_ne!(schedule.history.derive_history(1, 3).encode_file(), contents);
         assert_eq!(schedule.encode_history(3), contents);
     }
 }

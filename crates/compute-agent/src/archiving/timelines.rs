@@ -37,9 +37,10 @@ pub async fn allocate_timeline(
             stored_archiving.as_ref().is_some_and(|record| record.is_lost_timeline(current_timeline));
         let fork = branch_record.ancestry.first().filter(|_| may_have_archived);
         let next_lsn = control.segment_size.get_segment_start(fork.map_or(lsn, |fork| fork.position.lsn));
-        let new_cursor = ArchivingCursorRecord { branch, timelines: Vec::new(), aliases: Vec::new(), next_lsn };
+        let new_cursor = ArchivingCursorRecord { branch, timelines: Vec::new(), next_lsn };
         let mut cursor = stored_cursor.map_or(new_cursor, |cursor| cursor.value);
-        if !needs_new_timeline && cursor.timelines.contains(&current_timeline) {
+        let is_outdated = stored_archiving.as_ref().is_some_and(|record| record.is_outdated_timeline(current_timeline));
+        if !needs_new_timeline && !is_outdated && cursor.timelines.contains(&current_timeline) {
             return Ok(current_timeline);
         }
         // Even a root branch can share its timeline, with the source of its import.
@@ -47,15 +48,16 @@ pub async fn allocate_timeline(
             database,
             last_timeline: current_timeline,
             last_history_timeline: current_timeline,
-            recovery_timeline: current_timeline,
             remaining_history_timelines: 0..0,
             pending_files: Vec::new(),
             lost_timelines: Vec::new(),
             claim: None,
-            destination: None,
         };
         let mut archiving = stored_archiving.map_or(new_archiving, |archiving| archiving.value);
-        if archiving.last_timeline.is_multiple_of(ArchivingRecord::TIMELINES_PER_BACKUP) {
+        // A restore of the latest backup must skip this number, also if that backup was restored before.
+        if archiving.last_timeline.is_multiple_of(ArchivingRecord::TIMELINES_PER_BACKUP)
+            || archiving.is_lost_timeline(archiving.last_timeline)
+        {
             metadata.wait_for_backup().await?;
         }
         archiving.last_timeline = archiving.last_timeline.max(current_timeline) + 1;

@@ -3,6 +3,7 @@
 //! The branch that `writes` points to is the source of all of it. Any endpoint's new branch gets its logins. The new
 //! branch of `writes` also gets its sequence positions, and the move is refused if it has prepared transactions.
 
+mod archiving;
 mod logins;
 mod reader;
 mod replaced_sequences;
@@ -10,5 +11,6 @@ mod sequence_positions;
 mod sequences;
 mod writes;
 
+pub use archiving::wait_for_archive_timeline;
 pub use logins::{LoginPolicy, follow_logins, prepare_logins};
 pub use writes::{check_source, complete_transfer, prepare_transfer};

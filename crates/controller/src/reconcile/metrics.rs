@@ -60,6 +60,9 @@ pub fn register_endpoint_gauges(controller: &Arc<Controller>) {
         });
     };
     register_gauge("endpoint_available", "1 if the endpoint's branch has a running server", is_running);
+    register_gauge("endpoint_archiving_paused", "1 if that server archives nothing until it is swapped", |status| {
+        status.needs_new_timeline
+    });
     register_gauge("endpoint_throttled", "1 if that server's WAL rate is limited", |status| {
         status.backpressure.is_some()
     });

@@ -13,6 +13,7 @@ mod restored_logs;
 mod shards;
 mod splits;
 mod standbys;
+mod timelines;
 
 use std::collections::HashSet;
 use std::convert::Infallible;
@@ -46,6 +47,7 @@ pub async fn run_reconcilers(controller: Arc<Controller>) -> Infallible {
     let mut standby_reconciler = standbys::StandbyReconciler::new(controller.clone());
     let restored_log_reconciler = restored_logs::RestoredLogReconciler::new(&controller);
     let login_reconciler = logins::LoginReconciler::new(&controller);
+    let timeline_reconciler = timelines::TimelineReconciler::new(&controller);
     metrics::register_endpoint_gauges(&controller);
     metrics::register_readiness_gauges(&controller);
     let pass_seconds = metrics::register_pass_histogram(&controller);
@@ -76,6 +78,7 @@ pub async fn run_reconcilers(controller: Arc<Controller>) -> Infallible {
         never = refresh_storage_sizes(&controller, || leadership.is_leader()) => never,
         never = repeat_as_leader(&leadership, SLOW_INTERVAL, || restored_log_reconciler.start_steps()) => never,
         never = repeat_as_leader(&leadership, SLOW_INTERVAL, || login_reconciler.start_steps()) => never,
+        never = repeat_as_leader(&leadership, SLOW_INTERVAL, || timeline_reconciler.start_steps()) => never,
         never = repeat_as_leader(&leadership, SLOW_INTERVAL, || standby_reconciler.start_steps()) => never,
         never = leadership.run_in_each_term(|| crate::operations::execute_operations(&controller)) => never,
         never = leadership.run_election(&controller) => never,

@@ -110,6 +110,7 @@ pub async fn assign_server(metadata: &Metadata, branch: BranchId, server: Server
         is_queued: false,
         is_stalled: false,
         idle_since: None,
+        needs_new_timeline: false,
         backpressure: None,
         storage_fault: None,
         cache: Default::default(),

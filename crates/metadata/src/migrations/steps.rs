@@ -19,6 +19,9 @@ pub(super) static MIGRATIONS: &[Migration] = &[
     Migration { release: RELEASE_0_2, table: "computes", convert_record: build_server_list },
     Migration { release: RELEASE_0_2, table: "compute-statuses", convert_record: remove_standby_pid },
     Migration { release: RELEASE_0_2, table: "endpoints", convert_record: convert_departure_times },
+    Migration { release: RELEASE_0_2, table: "archiving", convert_record: remove_resent_history_files },
+    Migration { release: RELEASE_0_2, table: "archiving-cursors", convert_record: remove_timeline_aliases },
+    Migration { release: RELEASE_0_2, table: "endpoints", convert_record: remove_forced_transfer },
 ];
 
 /// Returns `None` for an absent or null field.
@@ -31,6 +34,32 @@ fn remove_field(object: &mut Value, name: &str) -> Option<Value> {
 fn exclude_unnumbered_releases(cluster: &mut Value, conversion: &mut Conversion) -> Result<()> {
     conversion.put_entry(format!("{KEY_ROOT}nodes/minimum-release"), &"this cluster needs Branchline 0.2.0 or later");
     conversion.put_value("cluster", &(), &ClusterRecord::deserialize(&*cluster).map_err(Error::corruption)?);
+    Ok(())
+}
+
+fn remove_resent_history_files(archiving: &mut Value, _: &mut Conversion) -> Result<()> {
+    remove_field(archiving, "recovery_timeline");
+    remove_field(archiving, "destination");
+    if let Some(Value::Array(files)) = archiving.get_mut("pending_files") {
+        files.retain(|file| file["is_resent"] != true);
+    }
+    // The upgrade has stopped the owner of a claim that names no node.
+    if archiving["claim"]["node"].is_null() {
+        remove_field(archiving, "claim");
+    }
+    Ok(())
+}
+
+fn remove_timeline_aliases(cursor: &mut Value, _: &mut Conversion) -> Result<()> {
+    remove_field(cursor, "aliases");
+    Ok(())
+}
+
+/// Only the request's outcome keeps the report of a completed move.
+fn remove_forced_transfer(endpoint: &mut Value, _: &mut Conversion) -> Result<()> {
+    if !endpoint["transfer"]["forced"].is_null() {
+        remove_field(endpoint, "transfer");
+    }
     Ok(())
 }
 

@@ -119,6 +119,25 @@ async fn format_of_a_later_release_is_refused() {
 }
 
 #[tokio::test]
+async fn server_behind_an_alias_is_outdated_and_resends_no_history_file() {
+    let metadata = Metadata::create_in_memory();
+    let database = BRANCH.get_database();
+    let build_file =
+        |timeline| json!({"file": {"history": {"timeline": timeline}}, "refusal_count": 0, "backoff_file_count": 0});
+    let mut archiving = json!({
+        "database": database, "last_timeline": 4, "last_history_timeline": 4, "recovery_timeline": 2,
+        "pending_files": [build_file(4), build_file(3)], "claim": {"owner": 1, "version": 2},
+    });
+    archiving["pending_files"][1]["is_resent"] = true.into();
+    put_value(&metadata, "archiving", &database, archiving).await;
+    run_required_migrations(&metadata).await.unwrap();
+    let record = metadata.get_required::<ArchivingRecord>(&database).await.unwrap();
+    let files = Vec::from_iter(record.pending_files.iter().map(|pending| pending.file));
+    assert_eq!(files, [WalFile::History { timeline: 4 }]);
+    assert!(record.is_outdated_timeline(2) && record.claim.is_none());
+}
+
+#[tokio::test]
 async fn fixed_server_fields_become_a_list() {
     let metadata = Metadata::create_in_memory();
     let build_spec = |id| json!({"id": ComputeId(id), "node": "agent", "is_test_branch": false});

@@ -199,6 +199,9 @@ pub struct ComputeStatusRecord {
     pub is_stalled: bool,
     /// The time since which a running server has had no client connection. It is updated every few seconds.
     pub idle_since: Option<Timestamp>,
+    /// The server has `writes` and an archiver, but archives nothing until a swap gives it the highest timeline.
+    #[serde(default)]
+    pub needs_new_timeline: bool,
     /// Why the agent limits the WAL rate of a running server, while it does.
     pub backpressure: Option<String>,
     /// Which of the storage nodes that the server needs its host cannot reach, while it cannot.

@@ -27,9 +27,6 @@ pub struct ArchivingCursorRecord {
     pub branch: BranchId,
     /// The timelines under whose names the branch may archive. No other branch has any of them.
     pub timelines: Vec<u32>,
-    /// The numbers whose history files have led recovery back to the branch. They hold no WAL.
-    #[serde(default)]
-    pub aliases: Vec<u32>,
     /// The start of the first segment that has never been in `ArchivingRecord::pending_files`.
     pub next_lsn: Lsn,
 }
@@ -49,13 +46,10 @@ pub struct PendingWalFile {
     /// The contents of a history file, which a later server would derive differently.
     #[serde(default)]
     pub history: Option<String>,
-    /// The number of backoffs, each of which began with a refusal. Only a lost timeline's or a resent history file has any.
+    /// The number of backoffs, each of which began with a refusal. Only a lost timeline's history file has any.
     pub refusal_count: u32,
     /// This many other files are archived before the next attempt, if there are that many.
     pub backoff_file_count: u32,
-    /// Whether this history file was archived before the destination changed, so that the new one may have it already.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub is_resent: bool,
 }
 
 /// It expires when another server has seen it unchanged for a while, so it needs no common clock.
@@ -64,33 +58,20 @@ pub struct ArchiverClaim {
     pub owner: u64,
     /// Each attempt and each renewal changes it.
     pub version: u64,
-    /// The owner's compute agent. Earlier releases omitted it.
-    #[serde(default)]
-    pub node: Option<NodeName>,
-}
-
-/// Which history files the command has received since the archiver's settings last changed.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct ArchiveDestination {
-    pub settings_checksum: u32,
-    /// The command has received every history file from this one on, or will.
-    pub first_timeline: u32,
-    /// The files from before the change that are still to be passed to it again, and are not pending.
-    pub resent_timelines: Range<u32>,
+    /// The owner's compute agent.
+    pub node: NodeName,
 }
 
 /// The state of the user's archive, which all branches of a database share.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ArchivingRecord {
     pub database: DatabaseId,
-    /// The highest timeline that a branch or a history file has taken.
+    /// The highest timeline that a server has taken.
     pub last_timeline: u32,
     /// Every history file up to this one is archived, pending or in `remaining_history_timelines`.
     pub last_history_timeline: u32,
     #[serde(default)]
     pub remaining_history_timelines: Range<u32>,
-    /// The timeline to which the last history file leads recovery, or 0 if it leads to none in particular.
-    pub recovery_timeline: u32,
     pub pending_files: Vec<PendingWalFile>,
     /// The timelines that may have been allocated after a backup from which etcd was restored.
     #[serde(default)]
@@ -98,9 +79,6 @@ pub struct ArchivingRecord {
     /// Two commands that write one file at once can corrupt it, so only one archiver has a file at a time.
     #[serde(default)]
     pub claim: Option<ArchiverClaim>,
-    /// Absent until an archiver of this release has run.
-    #[serde(default)]
-    pub destination: Option<ArchiveDestination>,
 }
 define_record!(ArchivingRecord, "archiving", DatabaseId, |archiving| archiving.database);
 
@@ -108,12 +86,11 @@ impl ArchivingRecord {
     /// While `last_timeline` is a multiple of this, an allocation waits for the metadata backup.
     pub const TIMELINES_PER_BACKUP: u32 = 64;
 
-    /// Call it on a record from a backup. An alias can pass one multiple without waiting, so two intervals are skipped.
+    /// Call it on a record from a backup. Release 0.1.0 could pass one multiple without waiting, so two intervals are skipped.
     pub fn skip_lost_timelines(&mut self) {
         let first_timeline = self.last_timeline + 1;
         self.last_timeline += 2 * Self::TIMELINES_PER_BACKUP;
         self.lost_timelines.push(first_timeline..=self.last_timeline);
-        self.recovery_timeline = 0;
     }
 
     pub fn is_lost_timeline(&self, timeline: u32) -> bool {
@@ -123,5 +100,11 @@ impl ArchivingRecord {
     /// Tells whether the archive may hold the history file of `timeline` from before a restore of etcd.
     pub fn may_have_history_file(&self, timeline: u32) -> bool {
         self.lost_timelines.last().is_some_and(|range| timeline <= *range.end())
+    }
+
+    /// Tells whether the archive can have the history file of a higher timeline. A server on such a timeline must not
+    /// archive: stock recovery follows the last history file, and stops its search at a number that the archive lacks.
+    pub fn is_outdated_timeline(&self, timeline: u32) -> bool {
+        timeline < self.last_history_timeline || self.may_have_history_file(timeline)
     }
 }

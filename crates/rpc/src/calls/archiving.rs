@@ -1,5 +1,6 @@
-//! Calls between the compute agents that run a database's `archive_command`.
+//! Calls to the compute agents that run a database's `archive_command`.
 
+use branchline_types::BranchId;
 use serde::{Deserialize, Serialize};
 
 /// Tells whether the server that wrote an `ArchiverClaim` with this `owner` may be running its command.
@@ -8,3 +9,10 @@ pub struct HasArchiveAttempt {
     pub owner: u64,
 }
 crate::define_call!(HasArchiveAttempt => bool);
+
+/// Tells whether the server of `branch`, to which `writes` points, must be swapped before it archives. Its status then says so too.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct CheckArchiveTimeline {
+    pub branch: BranchId,
+}
+crate::define_call!(CheckArchiveTimeline => bool);

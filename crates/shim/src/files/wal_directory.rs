@@ -10,19 +10,18 @@ use std::path::Path;
 use std::sync::Once;
 
 use branchline_compute_shared::{ARCHIVE_REQUEST, ARCHIVER_VARIABLE, Backend, call_wal_service};
-use branchline_postgres_format::{TimelineHistory, compute_crc32c};
+use branchline_postgres_format::TimelineHistory;
 use branchline_types::Result;
 use rustix::fs::{MemfdFlags, Mode, OFlags, memfd_create};
 
 use super::{CallResult, slot_files};
-use crate::postgres::{CurrentProcess, get_redo_lsn, get_setting, get_wait_event, is_in_recovery, read_global, sys};
+use crate::postgres::{CurrentProcess, get_redo_lsn, get_wait_event, is_in_recovery, read_global, sys};
 use crate::startup::get_server;
 
 const EMPTY_DIRECTORY: &CStr = c"../shim/empty";
 const ARCHIVE_QUEUE_DIRECTORY: &CStr = c"../shim/archive-queue";
 /// PostgreSQL wakes the archiver only for its own new files, not when the agent has one.
 const ARCHIVER_POLL_MILLIS: c_int = 500;
-const DESTINATION_SETTINGS: [&str; 3] = ["archive_command", "archive_library", "basic_archive.archive_directory"];
 
 thread_local!(static ARCHIVED_NAME: Cell<String> = const { Cell::new(String::new()) });
 // A WAL sender opens the last segment of a timeline again for each page, and each fetch would read the log's archive.
@@ -96,8 +95,7 @@ pub fn redirect_listing(path: &str) -> Result<Option<&'static CStr>> {
     match (read_global!(MyBackendType), path) {
         (sys::B_ARCHIVER, "pg_wal/archive_status") => {
             set_archiver_variable()?;
-            let checksum = compute_crc32c(DESTINATION_SETTINGS.map(get_setting).join("\0").as_bytes());
-            let request = format!("{ARCHIVE_REQUEST}{checksum} {}", ARCHIVED_NAME.take());
+            let request = format!("{ARCHIVE_REQUEST}{}", ARCHIVED_NAME.take());
             let name = call_wal_service(get_server(), &request, || false)?;
             let directory = reset_directory(ARCHIVE_QUEUE_DIRECTORY)?;
             if let Some(name) = name {
