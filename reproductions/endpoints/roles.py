@@ -283,13 +283,11 @@ def check_privileges_follow_roles_from_after_the_fork_when_names_are_reused(cont
         uri, "CREATE TABLE salaries AS SELECT 1 AS amount", "CREATE ROLE shared; GRANT SELECT ON salaries TO shared"
     )
     cluster.require_command("branch", "create", "shop/earlier")
-    run_query(uri, "CREATE ROLE renamed; CREATE ROLE dropped; CREATE ROLE kept; CREATE ROLE twin")
-    run_query(uri, "GRANT SELECT ON salaries TO renamed, dropped, kept, twin")
+    run_query(uri, "CREATE ROLE renamed; CREATE ROLE dropped; CREATE ROLE kept")
+    run_query(uri, "GRANT SELECT ON salaries TO renamed, dropped, kept")
     cluster.require_command("branch", "create", "shop/sibling")
-    # A role that both branches have created corresponds by name.
-    run_query(cluster.get_uri("shop/earlier"), "CREATE ROLE twin")
     assert_writes_moves(cluster, "earlier")
-    writes_uri, roles = cluster.get_uri("shop", "writes"), ["shared", "renamed", "dropped", "kept", "twin", "admin"]
+    writes_uri, roles = cluster.get_uri("shop", "writes"), ["shared", "renamed", "dropped", "kept", "admin"]
     expected_readers = roles[:-1]
     if context.should_inject_fault:
         run_query(
@@ -297,7 +295,8 @@ def check_privileges_follow_roles_from_after_the_fork_when_names_are_reused(cont
             "ALTER ROLE renamed RENAME TO admin; CREATE ROLE renamed",
             "DROP OWNED BY shared; DROP ROLE shared, dropped; CREATE ROLE shared; CREATE ROLE dropped",
         )
-        expected_readers = ["kept", "twin", "admin"]
+        expected_readers = ["kept", "admin"]
+        move_despite_ambiguous_roles(cluster, "writes", "sibling", "dropped")
     for branch in ("sibling", "earlier", "main", "sibling", "main"):
         assert_writes_moves(cluster, branch)
         if branch != "earlier":
@@ -625,14 +624,33 @@ def check_changed_role_keeps_its_privileges_after_oid_counter_passes_it(context)
         "GRANT SELECT ON orders TO reporter",
     )
     run_query(uri, "ALTER ROLE reporter RENAME TO analyst", "CREATE USER reporter PASSWORD 'old'")
-    cluster.require_command("endpoint", "set", "shop", "reads", "--branch", "target")
+    move_endpoints(cluster, "target", "reporter" if context.should_inject_fault else None)
+    expected_rows = [] if context.should_inject_fault else [("analyst",)]
     query = (
         "SELECT role FROM unnest('{analyst,reporter}'::name[]) role WHERE has_table_privilege(role, 'orders', 'SELECT')"
     )
-    assert_equal("roles that can read orders", run_query(cluster.get_uri("shop", "reads"), query), [("analyst",)])
+    assert_equal("roles that can read orders", run_query(cluster.get_uri("shop", "reads"), query), expected_rows)
 
 
-def move_endpoints(cluster, branch):
+def move_despite_ambiguous_roles(cluster, endpoint, branch, names):
+    """Assert that the move is refused for names and changes nothing. Then force it."""
+
+    def read_state():
+        return cluster.require_command("endpoint", "list", "shop"), run_query(
+            cluster.get_uri(f"shop/{branch}"), ROLES_QUERY
+        )
+
+    arguments, previous_state = ("endpoint", "set", "shop", endpoint, "--branch", branch), read_state()
+    result = cluster.run_command(*arguments)
+    is_refused = result.exit_code == REFUSED_EXIT_CODE and f": {names}; --force" in result.error["message"]
+    assert_true(is_refused, f"the move to {branch=} was not refused for {names=}: {result}")
+    assert_equal("endpoints and roles after the refusal", read_state(), previous_state)
+    cluster.require_command(*arguments, "--force")
+
+
+def move_endpoints(cluster, branch, ambiguous_names=None):
+    if ambiguous_names:
+        move_despite_ambiguous_roles(cluster, "reads", branch, ambiguous_names)
     for endpoint in ("reads", "writes"):
         cluster.require_command("endpoint", "set", "shop", endpoint, "--branch", branch)
 
@@ -653,7 +671,7 @@ def check_reused_role_name_gets_no_privileges_after_return_to_main(context):
     run_query(writes_uri, "DROP ROLE alex", "CREATE ROLE alex LOGIN PASSWORD 'other person'")
     if context.should_inject_fault:
         move_endpoints(cluster, "second")
-    move_endpoints(cluster, "main")
+    move_endpoints(cluster, "main", "alex")
     assert_equal("roles that read salaries", list_table_readers(writes_uri, ["alex"]), [])
 
 
@@ -671,60 +689,28 @@ def check_reused_role_name_gets_no_privileges_after_second_restore(context):
     run_query(uri, "DROP OWNED BY alex; DROP ROLE alex", "CREATE ROLE alex LOGIN PASSWORD 'other person'")
     if context.should_inject_fault:
         move_endpoints(cluster, "earlier")
-    move_endpoints(cluster, "later")
+    move_endpoints(cluster, "later", "alex")
     assert_equal("roles that read salaries", list_table_readers(cluster.get_uri("shop", "writes"), ["alex"]), [])
 
 
 @define_case(timeout_seconds=120)
-def check_independent_roles_correspond_after_earlier_return_of_writes(context):
-    """A role keeps its privileges if a branch that never had it creates its name, and `writes` returns from there.
-
-    Trigger: `writes` has left main and returned, before the role and that branch exist. Control: it has not.
-    """
+def check_independently_created_roles_are_ambiguous(context):
+    """Trigger: two siblings create a role with the same name, which also gets the same OID. Control: the names differ."""
     cluster = context.start_cluster(*FAST_STORAGE_FLAGS)
-    run_query(cluster.create_database("shop"), "CREATE TABLE orders ()")
-    uri = cluster.get_uri("shop", "writes")
-
-    def move_writes(branch, *flags):
-        cluster.require_command("endpoint", "set", "shop", "writes", "--branch", branch, *flags)
-
+    run_query(cluster.create_database("shop"), "CREATE TABLE salaries AS SELECT 1 AS amount")
+    uri, name = cluster.get_uri("shop", "writes"), "app" if context.should_inject_fault else "other"
+    for branch in ("first", "second"):
+        cluster.require_command("branch", "create", f"shop/{branch}")
+    assert_writes_moves(cluster, "first")
+    oid = run_query(uri, f"CREATE ROLE {name}", f"SELECT '{name}'::regrole::oid")
+    statements = ("CREATE ROLE app; GRANT SELECT ON salaries TO app", "SELECT 'app'::regrole::oid")
+    require_equal("OID of the sibling's role", run_query(cluster.get_uri("shop/second"), *statements), oid)
     if context.should_inject_fault:
-        cluster.require_command("branch", "create", "shop/drill")
-        move_writes("drill")
-        move_writes("main")
-    cluster.require_command("branch", "create", "shop/restored")
-    run_query(uri, "CREATE ROLE app LOGIN", "GRANT SELECT ON orders TO app")
-    move_writes("restored", "--restore-logins")
-    run_query(uri, "CREATE ROLE app LOGIN", "GRANT SELECT ON orders TO app")
-    move_writes("main")
-    query = "SELECT rolname, has_table_privilege(oid, 'orders', 'SELECT') FROM pg_authid WHERE oid >= 16384"
-    assert_equal("roles and their privilege", run_query(uri, query), [("app", True)])
-
-
-@define_case(timeout_seconds=150)
-def check_independent_roles_correspond_on_branch_that_succeeded_main_earlier(context):
-    """A role keeps its privileges on a fork of main if an earlier production branch, which never had it, creates its name.
-
-    Trigger: that branch succeeded main before the role existed. Control: it has never been production.
-    """
-    cluster = context.start_cluster(*FAST_STORAGE_FLAGS)
-    run_query(cluster.create_database("shop"), "CREATE TABLE orders ()")
-    uri = cluster.get_uri("shop", "writes")
-
-    def move_writes(branch, *flags):
-        cluster.require_command("endpoint", "set", "shop", "writes", "--branch", branch, *flags)
-
-    cluster.require_command("branch", "create", "shop/drill")
-    if context.should_inject_fault:
-        move_writes("drill")
-        move_writes("main")
-    run_query(uri, "CREATE ROLE app LOGIN", "GRANT SELECT ON orders TO app")
-    cluster.require_command("branch", "create", "shop/later")
-    move_writes("drill", "--restore-logins")
-    run_query(uri, "CREATE ROLE app LOGIN")
-    move_writes("later")
-    query = "SELECT rolname, has_table_privilege(oid, 'orders', 'SELECT') FROM pg_authid WHERE oid >= 16384"
-    assert_equal("roles and their privilege", run_query(uri, query), [("app", True)])
+        move_despite_ambiguous_roles(cluster, "writes", "second", "app")
+    else:
+        assert_writes_moves(cluster, "second")
+    assert_equal("roles that read salaries", list_table_readers(uri, [name]), [])
+    assert_writes_moves(cluster, "first")
 
 
 @define_case(timeout_seconds=120)
@@ -787,7 +773,7 @@ def check_role_name_reused_between_two_restores_gets_no_privileges(context):
     move_endpoints(cluster, "earlier")
     if context.should_inject_fault:
         run_query(writes_uri, create_role)
-    move_endpoints(cluster, "later")
+    move_endpoints(cluster, "later", "alex")
     assert_equal("roles that read salaries", list_table_readers(writes_uri, ["alex"]), [])
 
 
@@ -810,5 +796,5 @@ def check_reused_role_name_with_equal_oid_gets_no_privileges(context):
     cluster.require_command("branch", "create", "shop/later")
     run_query(writes_uri, "DROP OWNED BY alex; DROP ROLE alex", "CREATE ROLE alex LOGIN PASSWORD 'other person'")
     move_endpoints(cluster, "second")
-    move_endpoints(cluster, "later")
+    move_endpoints(cluster, "later", "alex")
     assert_equal("roles that read salaries", list_table_readers(writes_uri, ["alex"]), [])

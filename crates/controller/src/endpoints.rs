@@ -109,7 +109,7 @@ pub async fn set_endpoint(
     name: &str,
     options: &SetEndpoint,
 ) -> Result<Endpoint> {
-    let login_policy = LoginPolicy::from_flag(options.restore_logins);
+    let login_policy = LoginPolicy::from_flags(options.restore_logins, options.force);
     let left_behind = move_endpoint(controller, request, database, name, options, login_policy).await?;
     let endpoint = find_endpoint(controller, database, name).await?;
     Ok(Endpoint { left_behind, ..crate::views::build_endpoint(controller, &endpoint).await? })

@@ -107,7 +107,7 @@ async fn route_to_branch(
     options: &RestoreBranch,
     has_read_only_endpoint: bool,
 ) -> Result<Option<DivergedCommits>> {
-    let login_policy = LoginPolicy::from_flag(options.restore_logins);
+    let login_policy = LoginPolicy::from_flags(options.restore_logins, options.force);
     let prepare_logins = async {
         if has_read_only_endpoint {
             endpoint_transfer::prepare_logins(controller, database, branch, login_policy, &request.get_preconditions())

@@ -10,10 +10,8 @@ use branchline_rpc::calls::endpoint_state::{Logins, Membership, ReplaceLogins, R
 use branchline_types::{CatalogText, Result, Secret};
 use tokio_postgres::Client;
 
-use super::role_origins::{
-    ForkCounters, RoleOrigins, build_dropped_marker_insertion, build_empty_marker_insertion, build_marker_change,
-    has_dropped_roles,
-};
+use super::role_matches::RoleMatches;
+use super::role_origins::{RoleOrigins, build_marker_change};
 use super::shared_history::SharedHistory;
 use crate::admin::{
     AdminSessions, BOOTSTRAP_SUPERUSER_OID, build_comment_change, build_membership_deletion, build_name_expression,
@@ -38,27 +36,8 @@ pub async fn replace_logins(agent: &Agent, admin: &AdminSessions, call: &Replace
     let _lock = admin.lock_roles().await;
     let (current, databases) =
         tokio::try_join!(read_logins(session), query_json::<Vec<(CatalogText, u32)>>(session, DATABASES_QUERY))?;
-    let identities: HashSet<_> =
-        current.roles.iter().map(|role| (role.oid, &role.name, &role.settings, &role.origin)).collect();
-    let is_unchanged = |role: &Role| identities.contains(&(role.oid, &role.name, &role.settings, &role.origin));
-    let needs_history = !expected.roles.iter().all(is_unchanged) || !has_dropped_roles(&current, expected);
-    let (history, mut origins) = match call.source.filter(|_| needs_history) {
-        Some(source) => {
-            let counters = &mut ForkCounters::new(agent);
-            let head_lsn = agent.get_primary(call.branch).await?.writer.get_committed_position().lsn;
-            let history =
-                SharedHistory::fetch(counters, (session, &current), (call.branch, head_lsn), source.shared_end).await?;
-            let (source, target) = ((source.branch, expected), (call.branch, &current));
-            let origins = RoleOrigins::find_origins(counters, source, target, &history).await?;
-            (history, origins)
-        }
-        None => (SharedHistory::COMPLETE, RoleOrigins::default()),
-    };
-    if let Some(source) = call.source.filter(|_| call.is_production) {
-        origins.add_previous_production(source.branch, expected.lsn, &current);
-    }
-
-    let mut target_oids = match_roles(&current, expected, &history, &origins);
+    let RoleMatches { mut target_oids, history, origins } =
+        RoleMatches::find_matches(agent, session, &current, call).await?;
     let new_roles: Vec<_> = expected.roles.iter().filter(|role| !target_oids.contains_key(&role.oid)).collect();
     let query = format!(
         "SELECT to_json(ARRAY(SELECT pg_nextoid('pg_authid', 'oid', 'pg_authid_oid_index')::int8 \
@@ -76,44 +55,18 @@ pub async fn replace_logins(agent: &Agent, admin: &AdminSessions, call: &Replace
         replacement.build_role_changes(),
         replacement.build_setting_changes(&databases.into_iter().collect()),
         replacement.build_membership_changes(),
+        replacement.build_marker_changes(&origins),
     ]
     .concat();
-    let mut markers = replacement.build_marker_changes(&origins);
-    markers.extend(call.is_production.then(build_empty_marker_insertion));
-    let has_equal_logins = statements.is_empty();
-    if has_equal_logins && markers.is_empty() {
+    if statements.is_empty() {
         return Ok(());
     }
-    let statements = format!("{PLANNER_SETTINGS}; {}", [statements, markers].concat().join(";"));
-    match admin.execute_with_priority(session, &statements).await {
-        // Close to wraparound, PostgreSQL refuses the XID. That must not stop a move, and the names still match.
-        Err(error) if has_equal_logins => {
-            tracing::warn!(%error, "the origins of the roles were not stored");
-            Ok(())
-        }
-        result => result,
-    }
+    admin.execute_with_priority(session, &format!("{PLANNER_SETTINGS}; {}", statements.join(";"))).await
 }
 
-/// Maps the OID of each expected role that the target already has to its OID there.
-///
-/// A shared OID or origin decides first, because privileges belong to an OID, and a name can pass to another role.
-fn match_roles(
-    current: &Logins,
-    expected: &Logins,
-    history: &SharedHistory,
-    origins: &RoleOrigins,
-) -> HashMap<u32, u32> {
-    let current_oids: HashSet<_> = current.roles.iter().map(|role| role.oid).collect();
-    let is_shared = |oid: &u32| history.is_shared(*oid) && current_oids.contains(oid);
-    let mut matches = origins.matches.clone();
-    matches.extend(expected.roles.iter().map(|role| role.oid).filter(is_shared).map(|oid| (oid, oid)));
-    let matched_oids: HashSet<_> = matches.values().collect();
-    let is_dropped = |role: &Role| history.is_inherited_by_target(role.oid) || origins.dropped_oids.contains(&role.oid);
-    let other_roles = current.roles.iter().filter(|role| !matched_oids.contains(&role.oid) && !is_dropped(role));
-    let oids_by_name: HashMap<_, _> = other_roles.map(|role| (&role.name, role.oid)).collect();
-    let find_match = |role: &Role| Some((role.oid, *matches.get(&role.oid).or(oids_by_name.get(&role.name))?));
-    expected.roles.iter().filter_map(find_match).collect()
+pub async fn list_ambiguous_roles(agent: &Agent, session: &Client, call: &ReplaceLogins) -> Result<Vec<CatalogText>> {
+    let current = read_logins(session).await?;
+    Ok(RoleMatches::find_matches(agent, session, &current, call).await?.list_ambiguous_names(&current, &call.logins))
 }
 
 struct Replacement<'a> {
@@ -185,11 +138,10 @@ impl Replacement<'_> {
         [releases, changes].concat()
     }
 
-    /// Gives each copy, and each role that corresponds only by name, the origin of the source's role.
+    /// Gives each copy the origin of the source's role.
     fn build_marker_changes(&self, origins: &RoleOrigins) -> Vec<String> {
         let unmatched_origins = origins.source_origins.iter().filter(|(oid, _)| !origins.matches.contains_key(oid));
-        let changes = unmatched_origins.map(|(oid, origin)| build_marker_change(self.target_oids[oid], origin));
-        changes.chain(origins.new_dropped_origins.iter().map(|origin| build_dropped_marker_insertion(origin))).collect()
+        unmatched_origins.map(|(oid, origin)| build_marker_change(self.target_oids[oid], origin)).collect()
     }
 
     /// The settings of a role from the shared history go back in time with the data.

@@ -2,6 +2,7 @@
 
 mod conditional;
 mod logins;
+mod role_matches;
 mod role_origins;
 mod sequences;
 mod shared_history;
@@ -36,6 +37,10 @@ pub fn build_routes(agent: &Arc<Agent>) -> Router {
         .isolate_panics()
         .add_handler(|agent, ReadLogins { branch }| async move {
             logins::read_logins(&get_admin(&agent, branch).await?.open_unfenced_session().await?).await
+        })
+        .add_handler(|agent, ListAmbiguousRoles(call)| async move {
+            let session = get_admin(&agent, call.branch).await?.open_unfenced_session().await?;
+            logins::list_ambiguous_roles(&agent, &session, &call).await
         })
         .add_handler(|agent, Conditional::<ReplaceLogins> { revisions, call }| async move {
             run_conditional_change(&agent, call.branch, &revisions, async |server| {

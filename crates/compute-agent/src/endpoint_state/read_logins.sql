@@ -1,8 +1,6 @@
 -- Returns `Logins` as JSON, from one snapshot. The owner role of a token's branch belongs to that branch alone.
 WITH owner_role AS (
     SELECT oid FROM pg_authid WHERE rolname = '{owner_role}'
-), markers AS NOT MATERIALIZED (
-    SELECT objoid, nullif(description, '') AS origin FROM pg_shdescription WHERE classoid = 'pg_shdescription'::regclass
 ), roles AS (
     SELECT oid::int8, rolname AS name, rolcanlogin AS can_log_in, rolpassword AS verifier,
         format('rolsuper = %L, rolinherit = %L, rolcreaterole = %L, rolcreatedb = %L, rolreplication = %L, '
@@ -16,7 +14,8 @@ WITH owner_role AS (
             SELECT json_build_array(datname, setconfig)
             FROM pg_db_role_setting LEFT JOIN pg_database ON pg_database.oid = setdatabase
             WHERE setrole = pg_authid.oid AND setconfig IS NOT NULL ORDER BY datname) AS settings,
-        (SELECT origin FROM markers WHERE objoid = pg_authid.oid) AS origin
+        (SELECT nullif(description, '') FROM pg_shdescription
+            WHERE objoid = pg_authid.oid AND classoid = 'pg_shdescription'::regclass) AS origin
     FROM pg_authid WHERE position('pg_'::bytea IN namesend(rolname)) <> 1 AND oid NOT IN (TABLE owner_role)
 ), memberships AS (
     SELECT roleid::int8 AS role, member::int8, grantor::int8,
@@ -25,8 +24,5 @@ WITH owner_role AS (
 )
 SELECT json_build_object(
     'roles', ARRAY(SELECT to_json(roles) FROM roles ORDER BY oid),
-    'dropped_roles', (SELECT coalesce(json_object_agg(objoid, origin ORDER BY objoid), '{}') FROM markers
-        WHERE NOT EXISTS (SELECT FROM pg_authid WHERE oid = objoid)),
-    'memberships', ARRAY(SELECT to_json(memberships) FROM memberships),
-    'lsn', pg_current_wal_insert_lsn()
+    'memberships', ARRAY(SELECT to_json(memberships) FROM memberships)
 )

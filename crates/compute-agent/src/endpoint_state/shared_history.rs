@@ -25,7 +25,7 @@ pub struct SharedHistory {
     is_target_fork: bool,
     /// The same for the source.
     is_source_fork: bool,
-    /// The roles from before the fork whose OIDs the target's counter has passed since.
+    /// The roles from before the fork whose OIDs the target could also have assigned since.
     passed_oids: BTreeSet<u32>,
 }
 
@@ -76,7 +76,8 @@ impl SharedHistory {
         let fork = counters.fetch_counters(log, lsn).await?;
         let head = counters.fetch_counters(target, head_lsn).await?;
         let mut history = Self::new(fork.next_oid, head.next_oid, is_target_fork);
-        let oids: Vec<_> = current.roles.iter().map(|role| role.oid).filter(|oid| !history.is_shared(*oid)).collect();
+        let oids: Vec<_> =
+            current.roles.iter().map(|role| role.oid).filter(|oid| !history.is_inherited_by_target(*oid)).collect();
         if !oids.is_empty() {
             history.passed_oids = query_json(session, &build_old_roles_query(&oids, fork.oldest_running_xid)).await?;
         }

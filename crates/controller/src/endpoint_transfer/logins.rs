@@ -8,8 +8,8 @@ use std::time::Duration;
 use branchline_metadata::Versioned;
 use branchline_metadata::records::{DatabaseRecord, EndpointRecord};
 use branchline_rpc::calls::agent::GetCommittedLsn;
-use branchline_rpc::calls::endpoint_state::{LoginSource, Logins, ReadLogins, ReplaceLogins};
-use branchline_types::{BranchId, Result, ResultExt};
+use branchline_rpc::calls::endpoint_state::{ListAmbiguousRoles, LoginSource, Logins, ReadLogins, ReplaceLogins};
+use branchline_types::{BranchId, Error, Result, ResultExt};
 
 use super::reader::{BranchReader, call_server};
 use crate::api::Target;
@@ -28,7 +28,7 @@ const UNKNOWN_DIGEST: &str = "unknown";
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum LoginPolicy {
     /// Those of the branch that `writes` points to.
-    Current,
+    Current { is_forced: bool },
     /// Those that the branch had before a read-only endpoint's move replaced them.
     Historical,
     /// The caller has already run `prepare_logins`.
@@ -36,8 +36,8 @@ pub enum LoginPolicy {
 }
 
 impl LoginPolicy {
-    pub fn from_flag(restore_logins: bool) -> Self {
-        if restore_logins { Self::Historical } else { Self::Current }
+    pub fn from_flags(restore_logins: bool, is_forced: bool) -> Self {
+        if restore_logins { Self::Historical } else { Self::Current { is_forced } }
     }
 }
 
@@ -64,6 +64,9 @@ pub async fn prepare_logins(
         let source = BranchReader { controller, database, branch: writes.branch };
         let copy = async {
             let logins = source.read_head(HEDGE_DELAY, |branch| ReadLogins { branch }).await?;
+            if policy == (LoginPolicy::Current { is_forced: false }) {
+                check_role_matches(&source, target.reader.branch, &logins).await?;
+            }
             target.copy_logins(&source, logins).await
         };
         copy.await.add_context(|| "cannot copy the current logins (--restore-logins keeps the branch's own)")
@@ -115,9 +118,23 @@ pub async fn transfer_logins(
         target.record_start(&logins, target.follows_production()).await
     };
     retry_while_fenced(record_start).await?;
-    let replacement =
-        preconditions.wrap_call(ReplaceLogins { branch: target, logins, source: login_source, is_production: true });
+    let replacement = preconditions.wrap_call(ReplaceLogins { branch: target, logins, source: login_source });
     call_server(controller, target, &replacement).await.map(drop)
+}
+
+/// Refuses a copy of `logins` that would take a name from a role of `target` which may be meant to be the same role.
+pub async fn check_role_matches(source: &BranchReader<'_>, target: BranchId, logins: &Logins) -> Result<()> {
+    let replacement =
+        ReplaceLogins { branch: target, logins: logins.clone(), source: Some(describe_source(source, target).await?) };
+    let names = call_server(source.controller, target, &ListAmbiguousRoles(replacement)).await?;
+    if names.is_empty() {
+        return Ok(());
+    }
+    Err(Error::refused(format!(
+        "these role names are ambiguous, because the two branches may have different roles under them: {}; --force \
+        takes them for different roles, so production's get none of the privileges that the branch's have",
+        Vec::from_iter(names.iter().map(ToString::to_string)).join(", ")
+    )))
 }
 
 async fn describe_source(source: &BranchReader<'_>, target: BranchId) -> Result<LoginSource> {
@@ -125,9 +142,7 @@ async fn describe_source(source: &BranchReader<'_>, target: BranchId) -> Result<
 }
 
 fn compute_digest(logins: &Logins) -> String {
-    let Logins { roles, dropped_roles, memberships, lsn: _ } = logins;
-    blake3::hash(&serde_json::to_vec(&(roles, dropped_roles, memberships)).expect("logins serialize as JSON"))
-        .to_string()
+    blake3::hash(&serde_json::to_vec(logins).expect("logins serialize as JSON")).to_string()
 }
 
 /// A branch whose logins are about to be replaced. Load it before reading the new logins.
@@ -193,12 +208,7 @@ impl<'a> LoginTarget<'a> {
         let branch = self.reader.branch;
         let (source, started) = tokio::try_join!(describe_source(source, branch), self.record_start(&logins, true))?;
         let finished = ReplacedLoginsRecord { branch, lsn: started.lsn, source_digest: Some(compute_digest(&logins)) };
-        self.replace_logins(
-            &started,
-            ReplaceLogins { branch, logins, source: Some(source), is_production: false },
-            finished,
-        )
-        .await
+        self.replace_logins(&started, ReplaceLogins { branch, logins, source: Some(source) }, finished).await
     }
 
     async fn restore_logins(&self) -> Result<()> {
@@ -206,7 +216,6 @@ impl<'a> LoginTarget<'a> {
         let finished = ReplacedLoginsRecord { branch, lsn: None, source_digest: None };
         let Some(logins) = self.read_replaced_logins().await? else { return self.put_record(finished).await.map(drop) };
         let started = self.record_start(&logins, false).await?;
-        self.replace_logins(&started, ReplaceLogins { branch, logins, source: None, is_production: false }, finished)
-            .await
+        self.replace_logins(&started, ReplaceLogins { branch, logins, source: None }, finished).await
     }
 }

@@ -15,7 +15,7 @@ use branchline_rpc::calls::endpoint_state::{DropLogicalSlots, WriteState};
 use branchline_types::{BranchId, Error, Result, ResultExt};
 use futures::future::try_join_all;
 
-use super::logins::transfer_logins;
+use super::logins::{check_role_matches, transfer_logins};
 use super::reader::{BranchReader, call_server};
 use super::sequences::{SequenceTransfer, read_target_sequences, read_write_state};
 use crate::controller::Controller;
@@ -83,6 +83,9 @@ pub async fn prepare_transfer(
         let state = read_write_state(&reader).await.add_context(|| FORCE_HINT)?;
         if !transfer.is_forced {
             check_prepared_transactions(&state)?;
+            if transfer.copies_logins {
+                check_role_matches(&reader, target, &state.logins).await?;
+            }
         }
         carry_over_history(&reader, state, endpoint, transfer.is_forced, target, preconditions)
             .await

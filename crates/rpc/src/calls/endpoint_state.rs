@@ -21,10 +21,14 @@ pub struct ReplaceLogins {
     pub logins: Logins,
     /// `None` if `logins` are from the branch's own past.
     pub source: Option<LoginSource>,
-    /// The branch becomes production, and so can be the source of later copies.
-    pub is_production: bool,
 }
 define_call!(ReplaceLogins => ());
+
+/// Returns the names that both branches have for roles which may or may not be the same. It changes nothing.
+/// [`ReplaceLogins`] takes them for different roles.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct ListAmbiguousRoles(pub ReplaceLogins);
+define_call!(ListAmbiguousRoles => Vec<CatalogText>);
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct LoginSource {
@@ -36,11 +40,7 @@ pub struct LoginSource {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Logins {
     pub roles: Vec<Role>,
-    /// The [`Role::origin`] of each role that had a marker when it was dropped, by OID.
-    pub dropped_roles: BTreeMap<u32, Option<String>>,
     pub memberships: BTreeSet<Membership>,
-    /// The end of the server's WAL at the read.
-    pub lsn: Lsn,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
