@@ -22,7 +22,6 @@ mod admission;
 mod advisory_locks;
 mod agent_login;
 mod agent_slots;
-mod apply_progress;
 mod catalog_scan;
 mod client_address;
 mod commit;

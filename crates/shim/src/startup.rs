@@ -71,7 +71,6 @@ extern "C" fn attach_postmaster() {
     crate::sequences::install_hooks();
     crate::database_copy::install_hooks();
     crate::init_forks::install_callback();
-    crate::apply_progress::install_callback();
     session_state::install_hooks();
     tasks::define_task_setting();
 }

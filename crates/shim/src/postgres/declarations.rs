@@ -245,7 +245,6 @@ declare_postgres_interface! {
         my_wait_event_info: *mut u32;
         pgstat_track_counts: bool;
         proc_exit_inprogress: bool;
-        replorigin_session_origin_lsn: XLogRecPtr;
         shmem_request_hook: shmem_request_hook_type;
         synchronous_commit: c_int;
     }
@@ -373,7 +372,6 @@ declare_postgres_interface! {
         fn pstrdup(text: *const c_char) -> *mut c_char;
         fn pnstrdup(text: *const c_char, length: usize) -> *mut c_char;
         fn quote_qualified_identifier(qualifier: *const c_char, name: *const c_char) -> *mut c_char;
-        fn replorigin_session_get_progress(should_flush: bool) -> XLogRecPtr;
         fn set_config_option(
             name: *const c_char, value: *const c_char, context: GucContext, source: GucSource, action: GucAction,
             should_change: bool, level: c_int, is_reload: bool
