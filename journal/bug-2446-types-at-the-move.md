@@ -20,7 +20,7 @@ We again rejected proving identity from the OID counter at each fork (bug-1883-t
 
 **Limit.** If the old backend cannot answer, and the session has committed nothing since a field changed, a type with the same OID
 and the previous definition is accepted. It cannot be told from a restore to before the change, and converts as the session last saw.
-`prepared_parameter_is_not_rounded_after_lost_backend_and_move` shows it, and is expected to fail. A new connection to that branch rounds in the same way.
+`prepared_parameter_converts_as_on_new_connection_after_lost_backend_and_move` asserts it. A new connection to that branch rounds in the same way.
 The only rule that we found refuses every row type after a lost backend. That fails unchanged statements after a restore away from a dead server, which
 `prepared_parameter_of_hung_backend_is_not_rounded_after_move` forbids, so we did not write it.
 

@@ -682,7 +682,7 @@ def check_prepared_row_parameter_survives_restore_of_dropped_column(context):
 
 
 @define_case(timeout_seconds=120)
-def check_prepared_parameter_is_not_rounded_after_lost_backend_and_move(context):
+def check_prepared_parameter_converts_as_on_new_connection_after_lost_backend_and_move(context):
     """Trigger: a field's scale grows while a session is idle, its backend hangs, and `reads` moves to an earlier fork.
 
     Control: the backend answers.
@@ -699,4 +699,5 @@ def check_prepared_parameter_is_not_rounded_after_lost_backend_and_move(context)
     cluster.require_command("endpoint", "set", "shop", "reads", "--branch", "other")
     results = convert_value(client, "(1.2345)")
     new_results = run_query(database.reads_uri, "SELECT '(1.2345)'::price::text")
-    assert_true(results in (["E:42704"], ["(1.2345)"]), f"{results=}, and on a new connection {new_results=}")
+    assert_equal("result on a new connection", new_results, [("(1.23)",)])
+    assert_equal("result of the prepared statement", results, ["(1.23)" if context.should_inject_fault else "E:42704"])
