@@ -16,4 +16,5 @@ left, or if the target's XIDs have wrapped around to them too. A restore's new b
 **Cost.** One more read of a start state, if the roles differ, and one query if the target has a role in that range. Not timed.
 
 **Tests.** Four wraparound cases of `inherited_catalog_state`, and the unit test in `shared_history.rs`.
-`changed_role_keeps_its_privileges_after_oid_counter_passes_it` is an expected failure for the role that still matches by name.
+`changed_role_keeps_its_privileges_after_oid_counter_passes_it` shows a role with no such row. Names
+[no longer match](endpoint-transfer.md#roles-with-one-name), so that move is refused.

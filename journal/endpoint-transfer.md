@@ -47,6 +47,42 @@ summary, which still shows the mistake in `history`. That missed a rolled-back o
 (no XID), a renamed one, a role that may not read the sequence, and more than 1,000 sequences in one transaction. The shim
 now logs a record of its own before the change, with the OID and the name, and the first shard indexes it without a commit.
 
+The search over states remains only for `DROP DATABASE`. It had also served history from before the shim logged removed files, but
+could not prove a position there, so such a move needs `--force` anyway (bug-304-sequences-after-move.md).
+
+A migration that rebuilds a table gives it a sequence with another name and OID. After a restore to before it, the next ID was 133
+instead of 201. Reading the owning columns at the source's head would miss a rebuilt table that was dropped or renamed again. So a
+column is one more name of its sequences, and the shim logs it in the existing record of a lost name. A column with two sequences
+would make them advance each other, so a column matches only if none of its sequences corresponds by name or OID. No rule sees a
+sequence that a trigger or the application calls, so the move names each used sequence that matches nothing.
+`random_migrations_repeat_no_id` checks the matches against the IDs that a client received.
+
+## Subscriptions
+
+A publisher discards what any branch has confirmed. A move first kept a subscription running if the two branches looked equal.
+
+|Compared|Counterexample|
+|---|---|
+|Replication origins|Skipped changes and `SET PUBLICATION` advance no origin (bug 306)|
+|Also publications, with a commit for each skipped transaction|A table's copy has an origin of its own (4161)|
+|Also `pg_subscription_rel`|A dropped table hides its copy (4243), and a lock in one database made a move take 20.5 s and disable another's subscription (4242)|
+
+A move now disables all of them, and names them. That costs one `ALTER SUBSCRIPTION ... ENABLE` after a move that lost nothing.
+
+## Roles with one name
+
+Roles without a shared OID or origin first corresponded by name, unless the source was known to have dropped the target's. That
+knowledge took markers of dropped roles, their copies (bug 2311) and wildcards (3062, 3262), and still failed after a wraparound of
+the OID counter (3042).
+
+|Option|Verdict|
+|---|---|
+|`CREATE ROLE` stores a random ID, and `DROP ROLE` a tombstone|Exact for new roles, but imported and older ones still need the counters. Each restore would read a tombstone for every role that was ever dropped|
+|A name never matches. A move is refused if that takes a name from a role which the source may never have had|Chosen|
+
+The copy itself always takes such roles for different ones, so a wrong guess can withhold a privilege, and cannot grant one. The
+refusal is a separate, read-only call before it. Independently created roles no longer correspond.
+
 ## Later changes of roles
 
 Copying the logins only at the move let `reads` accept a rotated password until the incident ended. Authenticating against

@@ -604,21 +604,6 @@ def assert_ids_are_new(cluster, tables):
 
 
 @define_case(timeout_seconds=180)
-def check_sequence_continues_after_old_release_dropped_it_twice(context):
-    """Trigger: the old release dropped a table and a database, created both again, and dropped them again.
-
-    The control checks a table that was only dropped.
-    """
-    cluster = start_from_fixture(context)
-    warning = cluster.require_command(*SET_WRITES_BRANCH, "earlier", "--force")["left_behind"].get("warning")
-    assert_true("before the upgrade" in str(warning), f"{warning=}")
-    tables = [("postgres", "recreated"), ("sales", "orders")]
-    assert_ids_are_new(cluster, tables if context.should_inject_fault else [("postgres", "dropped")])
-    # The old history does not affect later moves.
-    cluster.require_command("restore", "shop", "--at", "now", "--route", "writes")
-
-
-@define_case(timeout_seconds=180)
 def check_sequence_continues_after_old_release_restarted_it_twice_in_one_transaction(context):
     """A move of `writes` without --force either issues no ID again, or fails and leaves the endpoint where it was.
     With --force it then moves, and gives the reason.
@@ -643,7 +628,11 @@ def check_sequence_continues_after_old_release_restarted_it_twice_in_one_transac
         assert_true(move.exit_code == 0, f"restore: {move}")
         warning = cluster.require_command(*SET_WRITES_BRANCH, target, "--force")["left_behind"].get("warning")
         assert_true("before the upgrade" in str(warning), f"{warning=}")
-        return assert_equal("branch of writes", cluster.require_command("branch", "show", "shop")["name"], target)
+        assert_equal("branch of writes", cluster.require_command("branch", "show", "shop")["name"], target)
+        # The old history does not affect a move to a later commit.
+        run_query(cluster.get_uri("shop"), f"INSERT INTO {table} DEFAULT VALUES")
+        move = cluster.run_command("restore", "shop", "--at", "now", "--route", "writes")
+        return assert_true(move.exit_code == 0, f"restore: {move}")
     assert_true(move.exit_code == 0, f"endpoint set: {move}")
     assert_ids_are_new(cluster, [("postgres", table)])
 

@@ -58,7 +58,7 @@ fn build_sequences_query(mode: SequenceReadMode) -> String {
     format!(
         "WITH definitions AS MATERIALIZED (
             SELECT oid::int8, oid::regclass::text AS name, hashtextextended(oid::regclass::text, 0) AS name_hash,
-                ARRAY({COLUMN_HASHES_QUERY}) AS column_hashes, relfilenode::int8 AS file_number, seqstart AS start_value,
+                ARRAY({COLUMN_HASHES_QUERY}) AS column_hashes, seqstart AS start_value,
                 seqincrement AS increment, seqmin AS min_value, seqmax AS max_value, seqcycle AS is_cyclic,
                 relpersistence = 'u' AS is_unlogged, {lock_condition} AS is_locked
             FROM pg_sequence JOIN pg_class ON oid = seqrelid WHERE relpersistence IN ({persistences}))

@@ -4,9 +4,9 @@
 //! branch of `writes` also gets its sequence positions, and the move is refused if it has prepared transactions.
 
 mod archiving;
+mod dropped_databases;
 mod logins;
 mod reader;
-mod replaced_sequences;
 mod sequence_positions;
 mod sequences;
 mod writes;

@@ -3,7 +3,7 @@
 //! A branch's mark is the furthest of its head's position and of the positions that the sequence has lost, which the shim
 //! logs. A step that fails leaves an error, and the other steps still run, so that a forced move carries over all it can.
 
-use std::collections::{BTreeMap, HashMap, HashSet};
+use std::collections::{BTreeMap, HashMap};
 use std::time::Duration;
 
 use branchline_log::MAX_CLOCK_SKEW;
@@ -14,12 +14,12 @@ use branchline_rpc::calls::endpoint_state::{
     AdvanceSequences, DatabaseSequences, ReadSequences, ReadWriteState, Sequence, SequenceReadMode, WriteState,
 };
 use branchline_rpc::calls::history::{HasUnfinishedPrepared, ListSequenceRewinds};
-use branchline_types::{BranchId, Error, ErrorKind, Lsn, Result, ResultExt, Timestamp};
+use branchline_types::{BranchId, Error, ErrorKind, Lsn, Result, ResultExt};
 
+use super::dropped_databases::{add_dropped_databases, list_commits};
 use super::reader::{BranchReader, call_server};
-use super::replaced_sequences::FileSearch;
 use super::sequence_positions::{SequenceKey, SourcePositions, TargetSequences};
-use crate::api::{HistoryEntry, HistoryQuery, Target};
+use crate::api::Target;
 use crate::controller::Controller;
 use crate::preconditions::Preconditions;
 use crate::{computes, history, names, targets};
@@ -38,31 +38,6 @@ pub async fn read_target_sequences(controller: &Controller, branch: BranchId) ->
     let databases =
         call_server(controller, branch, &ReadSequences { branch, mode: SequenceReadMode::SkipLocked }).await;
     databases.map(TargetSequences::new).add_context(|| "reading the new branch's sequences")
-}
-
-/// Returns the source's notable commits after `after_lsn`, newest first.
-async fn list_commits(
-    source: &BranchReader<'_>,
-    record: &BranchRecord,
-    after_lsn: Lsn,
-    since: Option<Timestamp>,
-) -> Result<Vec<HistoryEntry>> {
-    let mut commits: Vec<HistoryEntry> = Vec::new();
-    let mut query = HistoryQuery { since, limit: Some(history::MAX_LIMIT), ..Default::default() };
-    loop {
-        let page = history::search_history(source.controller, source.database, record, query.clone()).await?;
-        let has_reached_start = page.transactions.last().is_some_and(|entry| entry.lsn <= after_lsn);
-        // A page repeats the commits at the time of its end.
-        let end_lsn = commits.last().map_or(Lsn::MAX, |entry| entry.lsn);
-        commits.extend(page.transactions.into_iter().filter(|entry| after_lsn < entry.lsn && entry.lsn < end_lsn));
-        if has_reached_start || page.continue_until.is_none() {
-            return Ok(commits);
-        }
-        if page.continue_until == query.until {
-            return Err(Error::internal(format!("over {} notable commits have the same time", history::MAX_LIMIT)));
-        }
-        query.until = page.continue_until;
-    }
 }
 
 /// Returns the end of the history of `source` that an earlier release wrote, if that state is retained.
@@ -238,58 +213,31 @@ impl<'a> SequenceTransfer<'a> {
             names::get_live_branch(controller, self.target)
         )?;
         let shared_end = history::find_shared_end(&source_record, Lsn::MAX, &target_record)?;
-        let mut forks = source_record.ancestry.iter().chain(&target_record.ancestry);
-        let fork = forks.find(|fork| (fork.branch, fork.position.lsn) == shared_end);
-        let fork_time = fork.map(|fork| fork.position.commit_time);
-        let since = fork_time.map(|time| time - MAX_CLOCK_SKEW);
-        let commits =
-            list_commits(source, &source_record, searched_lsn.unwrap_or(shared_end.1).max(shared_end.1), since).await?;
-
-        let list_setvals = |commit: &HistoryEntry| -> Vec<_> {
-            let values = commit.changes.iter().filter_map(|change| change.previous_value);
-            values.map(|value| (commit.database.clone().unwrap_or_default(), value)).collect()
-        };
-        let committed_setvals = commits.iter().flat_map(list_setvals).collect();
-        let target = positions.target;
-        let head_files = head
-            .iter()
-            .flat_map(|database| database.sequences.iter().map(|sequence| (database.oid, sequence.file_number)));
-        let head_files: HashSet<_> = head_files.collect();
-        let target_files = target.iterate_sequences().map(|(key, sequence)| (key.0, sequence.file_number));
-        let files = target_files.filter(|file| !head_files.contains(file)).collect();
-        let request = ListSequenceRewinds { branch: source.branch, shared_end, committed_setvals, files };
+        let request = ListSequenceRewinds { branch: source.branch, shared_end };
         let rewinds = history::call_first_shard(controller, self.database.id, &request).await?;
         positions.first_unshared_oid = Some(rewinds.first_unshared_oid);
         positions.former_names = rewinds.former_names;
         positions.add_rewinds(head, rewinds.positions);
 
-        let oldest_time = targets::get_oldest_restorable_time(self.database, controller.clock.get_time());
-        let has_all_commits = searched_lsn.is_some() || fork_time.is_some_and(|time| time >= oldest_time);
-        let logged_files = rewinds.removed_files.into_iter().collect();
         let mut drops = rewinds.dropped_databases;
-        let logged_drop_xids = drops.iter().map(|(xid, ..)| *xid).collect();
         drops.retain(|(_, oid, _)| {
             !positions.list_database_counterparts(*oid, None).is_empty()
                 && !head.iter().any(|database| database.oid == *oid)
         });
-        let shared_files = rewinds.shared_files.into_iter().collect();
-        let search = FileSearch {
-            source,
-            commits: &commits,
-            has_all_commits,
-            logged_files,
-            shared_files,
-            drops: &drops,
-            logged_drop_xids,
-        };
-        let result = search.add_dropped_databases(positions).await;
+        if !drops.is_empty() {
+            let mut forks = source_record.ancestry.iter().chain(&target_record.ancestry);
+            let fork = forks.find(|fork| (fork.branch, fork.position.lsn) == shared_end);
+            let fork_time = fork.map(|fork| fork.position.commit_time);
+            let after_lsn = searched_lsn.unwrap_or(shared_end.1).max(shared_end.1);
+            let commits =
+                list_commits(source, &source_record, after_lsn, fork_time.map(|time| time - MAX_CLOCK_SKEW)).await?;
+            let oldest_time = targets::get_oldest_restorable_time(self.database, controller.clock.get_time());
+            let has_all_commits = searched_lsn.is_some() || fork_time.is_some_and(|time| time >= oldest_time);
+            add_dropped_databases(source, &drops, &commits, has_all_commits, positions).await?;
+        }
         match searched_lsn {
-            // Since the earlier pass, the shim has logged every other removal.
-            Some(_) => result,
-            None => {
-                search.add_positions(positions, head).await.and(result)?;
-                check_history_is_complete(controller, &source_record, shared_end).await
-            }
+            Some(_) => Ok(()),
+            None => check_history_is_complete(controller, &source_record, shared_end).await,
         }
     }
 

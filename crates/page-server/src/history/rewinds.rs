@@ -1,16 +1,15 @@
 //! The positions that sequences have lost. With a branch's head, they give each sequence's high-water mark since any fork.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use branchline_page_protocol::decode_sequence_rewind;
 use branchline_postgres_format::{Event, Record, ResourceManager, Xid};
 use branchline_rpc::calls::history::{FormerNames, HasUnfinishedPrepared, ListSequenceRewinds, SequenceRewinds};
-use branchline_types::{Fork, RelationFork, RelationId, RewindCause, SequenceRewind};
+use branchline_types::{RewindCause, SequenceRewind};
 
 use super::*;
 use crate::state::document::VersionedDocument;
-use crate::state::relations::Relations;
 use crate::state::transactions::Transactions;
 
 const REWIND_CAPACITY: u64 = 1 << 24;
@@ -77,40 +76,21 @@ impl RewindRecorder {
 #[derive(Default)]
 struct RewindCollector {
     fork: RewindRecorder,
-    /// Counts the committed calls of `setval` whose rewinds have not been seen, by database and previous value.
-    unseen_setvals: HashMap<(String, i64), usize>,
     /// By database, sequence, name, direction and `is_position_kept`.
     furthest_positions: BTreeMap<(u32, u32, i64, bool, bool), SequenceRewind>,
     former_names: FormerNames,
     dropped_databases: Vec<(u32, u32, String)>,
-    removed_files: Vec<(u32, u32)>,
 }
 
 impl RewindCollector {
     /// Returns the number of the oldest rewind that can still matter.
     fn get_min_number(&self) -> u64 {
-        match self.unseen_setvals.is_empty() {
-            true => self.fork.open_transactions.values().copied().fold(self.fork.rewind_count, u64::min),
-            false => 0,
-        }
-    }
-
-    fn take_setval(&mut self, rewind: &SequenceRewind) -> bool {
-        let key = (rewind.database_name.clone(), rewind.last_value);
-        let Some(count) = self.unseen_setvals.remove(&key) else { return false };
-        self.unseen_setvals.extend((count > 1).then_some((key, count - 1)));
-        true
+        self.fork.open_transactions.values().copied().fold(self.fork.rewind_count, u64::min)
     }
 
     fn add_rewind(&mut self, number: u64, rewind: SequenceRewind, cause: Option<RewindCause>) {
-        let removed_file = cause.and_then(|cause| cause.removed_file);
-        let is_rename = cause.is_some_and(RewindCause::is_rename);
-        let is_committed_setval =
-            removed_file.is_none() && !is_rename && rewind.sequence_oid != 0 && self.take_setval(&rewind);
-        let is_from_open_transaction = match cause {
-            Some(cause) => self.fork.open_transactions.get(&cause.xid).is_some_and(|first| number >= *first),
-            None => is_committed_setval,
-        };
+        let first_number = cause.and_then(|cause| self.fork.open_transactions.get(&cause.xid));
+        let is_from_open_transaction = first_number.is_some_and(|first| number >= *first);
         if number < self.fork.rewind_count && !is_from_open_transaction {
             return;
         }
@@ -118,7 +98,7 @@ impl RewindCollector {
         if rewind.sequence_oid != 0 {
             self.former_names.sequences.insert((rewind.database_oid, rewind.sequence_oid, rewind.name_hash));
         }
-        if is_rename {
+        if cause.is_some_and(RewindCause::is_rename) {
             return;
         }
         if rewind.sequence_oid == 0 {
@@ -127,7 +107,6 @@ impl RewindCollector {
                 .extend(cause.map(|cause| (cause.xid, rewind.database_oid, rewind.database_name)));
         }
         let is_position_kept = cause.is_some_and(|cause| cause.is_position_kept);
-        self.removed_files.extend(removed_file.map(|file| (rewind.database_oid, file)));
         // The other branch's definition of the sequence decides which direction counts.
         for is_ascending in [false, true] {
             let rewind = SequenceRewind { is_ascending, ..rewind.clone() };
@@ -137,14 +116,6 @@ impl RewindCollector {
             }
         }
     }
-}
-
-/// Every shard knows of every fork. An unlogged relation has only its init fork in storage.
-fn has_file(relations: &Relations, (database, number): (u32, u32)) -> bool {
-    relations.iterate_directories().filter(|directory| directory.database == database).any(|directory| {
-        let relation = RelationId { tablespace: directory.tablespace, database, number };
-        [Fork::Main, Fork::Init].into_iter().any(|fork| relations.get_size(RelationFork { relation, fork }).is_some())
-    })
 }
 
 async fn load_transactions(
@@ -165,7 +136,7 @@ pub async fn has_unfinished_prepared(attachments: Arc<Attachments>, call: HasUnf
 
 pub async fn list_sequence_rewinds(
     attachments: Arc<Attachments>,
-    ListSequenceRewinds { branch, shared_end: (shared_log, shared_lsn), committed_setvals, mut files }: ListSequenceRewinds,
+    ListSequenceRewinds { branch, shared_end: (shared_log, shared_lsn) }: ListSequenceRewinds,
 ) -> Result<SequenceRewinds> {
     let head_lsn = attachments.node.log.get_head(branch).await?.lsn;
     let (branch, shared_branch) = tokio::try_join!(
@@ -182,7 +153,6 @@ pub async fn list_sequence_rewinds(
     if collector.get_min_number() < oldest_number {
         return Err(Error::refused(format!("sequences have lost over {REWIND_CAPACITY} positions since {shared_lsn}")));
     }
-    committed_setvals.into_iter().for_each(|setval| *collector.unseen_setvals.entry(setval).or_default() += 1);
     let mut end_number = rewind_count;
     loop {
         let unread_numbers = collector.get_min_number().max(oldest_number)..end_number;
@@ -200,16 +170,10 @@ pub async fn list_sequence_rewinds(
             collector.add_rewind(number, rewind, cause.flatten());
         }
     }
-    if !files.is_empty() {
-        let relations = VersionedDocument::<Relations>::load_document(&shared_branch, shared_lsn).await?;
-        files.retain(|&file| has_file(&relations, file));
-    }
     Ok(SequenceRewinds {
         positions: collector.furthest_positions.into_iter().map(|(key, rewind)| (rewind, key.4)).collect(),
         former_names: collector.former_names,
         dropped_databases: collector.dropped_databases,
-        shared_files: files,
-        removed_files: collector.removed_files,
         first_unshared_oid: transactions.counters.next_oid,
     })
 }
@@ -221,11 +185,10 @@ mod tests {
     #[test]
     fn rewind_before_the_fork_counts_only_if_its_transaction_ends_after_the_fork() {
         let fork = RewindRecorder { rewind_count: 4, open_transactions: [(800, 2)].into() };
-        let unseen_setvals = [(("sales".to_owned(), 101), 1)].into();
-        let mut collector = RewindCollector { fork, unseen_setvals, ..Default::default() };
+        let mut collector = RewindCollector { fork, ..Default::default() };
         // An earlier release logged the first two, without XIDs.
         for (number, xid) in [(4, Some(802)), (3, Some(801)), (2, Some(800)), (1, None), (0, None)] {
-            assert_eq!(collector.get_min_number(), if number == 0 { 2 } else { 0 });
+            assert_eq!(collector.get_min_number(), 2);
             let rewind = SequenceRewind {
                 database_oid: 5,
                 database_name: "sales".into(),
@@ -242,6 +205,6 @@ mod tests {
             );
         }
         let ascending_positions = collector.furthest_positions.values().filter(|rewind| rewind.is_ascending);
-        assert_eq!(ascending_positions.map(|rewind| rewind.sequence_oid).collect::<Vec<_>>(), [11, 12, 14]);
+        assert_eq!(ascending_positions.map(|rewind| rewind.sequence_oid).collect::<Vec<_>>(), [12, 14]);
     }
 }

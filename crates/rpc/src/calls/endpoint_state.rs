@@ -149,8 +149,6 @@ pub struct Sequence {
     pub name_hash: i64,
     /// The same hash of `SCHEMA.TABLE.COLUMN`, for each column that owns the sequence or uses it in its default.
     pub column_hashes: Vec<i64>,
-    /// Changes when the sequence is restarted or altered.
-    pub file_number: u32,
     pub last_value: i64,
     /// `last_value` was issued. Otherwise it is the next value.
     pub is_called: bool,

@@ -38,11 +38,6 @@ pub struct ListSequenceRewinds {
     pub branch: BranchId,
     /// A fork point in the history of `branch`, as a log and an LSN.
     pub shared_end: (BranchId, Lsn),
-    /// The database and previous value of each `SETVAL` that committed after `shared_end`. They identify the rewinds that an
-    /// earlier release logged without an XID.
-    pub committed_setvals: Vec<(String, i64)>,
-    /// The database OID and number of each file to look up at `shared_end`.
-    pub files: Vec<(u32, u32)>,
 }
 define_call!(ListSequenceRewinds => SequenceRewinds);
 
@@ -72,10 +67,6 @@ pub struct SequenceRewinds {
     pub former_names: FormerNames,
     /// The XID, OID and name of each database whose drop has begun.
     pub dropped_databases: Vec<(u32, u32, String)>,
-    /// Those of the requested files that exist at `shared_end`.
-    pub shared_files: Vec<(u32, u32)>,
-    /// The database OID and number of each file whose last position is among `positions`.
-    pub removed_files: Vec<(u32, u32)>,
     /// The OID counter at `shared_end`.
     pub first_unshared_oid: u32,
 }
