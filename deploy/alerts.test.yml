@@ -15,6 +15,7 @@ tests:
       - { series: 'branchline_expected_time_to_full_speed_seconds{database="shop"}', values: 60x9 61x90 }
       - { series: branchline_endpoint_archiving_paused, values: 0x9 1x90 }
       - { series: branchline_missing_standbys, values: 0x9 1x90 }
+      - { series: branchline_scheduled_jobs_paused, values: 0x9 1x90 }
     promql_expr_test:
       - expr: count(ALERTS)
         eval_time: 9m
@@ -30,6 +31,7 @@ tests:
           - { labels: '{alertname="LogRedundancyReduced"}', value: 1 }
           - { labels: '{alertname="NodeUnreachable"}', value: 1 }
           - { labels: '{alertname="RestoresAtRisk"}', value: 1 }
+          - { labels: '{alertname="ScheduledJobsPaused"}', value: 1 }
           - { labels: '{alertname="SlowRestoreExpected"}', value: 1 }
           - { labels: '{alertname="StandbyNotReady"}', value: 1 }
           - { labels: '{alertname="WritesThrottled"}', value: 1 }

@@ -30,6 +30,10 @@ groups:
         expr: branchline_page_server_stopped_ingests > 0 or increase(branchline_page_server_failed_repairs_total[10m]) > 0
         for: 1m
         labels: { severity: page }
+      - alert: ScheduledJobsPaused
+        expr: min by (database, branch) (branchline_scheduled_jobs_paused) > 0
+        for: 5m
+        labels: { severity: ticket }
       - alert: SlowRestoreExpected
         expr: min by (database) (branchline_expected_time_to_full_speed_seconds) > 60
         for: 30m

@@ -97,6 +97,9 @@ pub fn build_routes(agent: &Arc<Agent>) -> Router {
         .add_handler(|agent, FenceWrites { branch, route_version, timeout }| async move {
             fence_writes(&agent.get_primary(branch).await?.server, route_version, timeout).await
         })
+        .add_handler(|agent, SetScheduledJobs { branch, jobs }| async move {
+            crate::duties::confirm_scheduled_jobs(&agent.get_primary(branch).await?.server.shared, jobs).await
+        })
         .add_handler(|agent, AllowWrites { branch, route_version }| async move {
             agent.get_primary(branch).await?.server.shared.set_write_fence(route_version, WriteFence::None)
         })

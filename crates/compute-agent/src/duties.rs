@@ -1,21 +1,33 @@
 //! Tells a server which route versions it serves, whether it accepts writes, and which duties it has.
 
-use branchline_compute_shared::{Duty, SharedServer, WriteFence};
-use branchline_metadata::records::{DatabaseRecord, EndpointRecord};
-use branchline_metadata::{Metadata, TableCache};
-use branchline_types::{BranchId, Error, Result};
+use std::time::Duration;
 
-/// What etcd says about the endpoints of one branch's database.
+use branchline_compute_shared::{Duty, SharedServer, WriteFence};
+use branchline_metadata::records::{BranchRecord, DatabaseRecord, EndpointRecord};
+use branchline_metadata::{Metadata, TableCache};
+use branchline_types::{BranchId, Error, Result, ScheduledJobs};
+
+const COMMIT_POLL_INTERVAL: Duration = Duration::from_millis(1);
+
+/// What etcd says about a branch's scheduled jobs and its database's endpoints.
 pub struct RoutePolicy {
     endpoints: Vec<EndpointRecord>,
+    scheduled_jobs: ScheduledJobs,
 }
 
 impl RoutePolicy {
     /// A primary calls it after opening its epoch: a route change that this read misses sends `FenceRoute` or fences
     /// the epoch.
     pub async fn load(metadata: &Metadata, branch: BranchId) -> Result<Self> {
-        let endpoints = metadata.list_records::<EndpointRecord>(&branch.get_database()).await?;
-        Ok(Self { endpoints: endpoints.into_iter().map(|endpoint| endpoint.value).collect() })
+        let database = branch.get_database();
+        let (endpoints, record) = tokio::try_join!(
+            metadata.list_records::<EndpointRecord>(&database),
+            metadata.get_required::<BranchRecord>(&branch)
+        )?;
+        Ok(Self {
+            scheduled_jobs: record.scheduled_jobs,
+            endpoints: endpoints.into_iter().map(|endpoint| endpoint.value).collect(),
+        })
     }
 
     /// Call it before PostgreSQL can accept a write. An older policy never overrides a newer one.
@@ -31,7 +43,7 @@ impl RoutePolicy {
             }
             grant_duties(server, endpoint)?;
         }
-        Ok(())
+        server.set_scheduled_jobs(self.scheduled_jobs)
     }
 }
 
@@ -79,4 +91,30 @@ pub async fn follow_access_rules(
         (applied.replace(has_rules) != Some(has_rules)).then(|| server.set_has_access_rules(has_rules).err())?
     };
     databases.wait_until(apply_change).await
+}
+
+/// Covers a move of `writes`, and a controller that fails before it has sent `SetScheduledJobs`.
+pub async fn follow_scheduled_jobs(
+    branches: &TableCache<BranchRecord>,
+    branch: BranchId,
+    server: &SharedServer,
+) -> Error {
+    let mut applied = None;
+    let apply_change = |cache: &TableCache<BranchRecord>| {
+        let jobs = cache.get_record(&branch)?.scheduled_jobs;
+        (applied.replace(jobs) != Some(jobs)).then(|| server.set_scheduled_jobs(jobs).err())?
+    };
+    branches.wait_until(apply_change).await
+}
+
+/// Serves `SetScheduledJobs`. A commit cannot finish without the lease, whose loss ends the wait.
+pub async fn confirm_scheduled_jobs(server: &SharedServer, jobs: ScheduledJobs) -> Result<()> {
+    server.set_scheduled_jobs(jobs)?;
+    loop {
+        server.confirm_route_change()?;
+        if server.get_routing()?.get_scheduled_jobs().is_enabled || !server.has_pending_job_commits() {
+            return Ok(());
+        }
+        tokio::time::sleep(COMMIT_POLL_INTERVAL).await;
+    }
 }

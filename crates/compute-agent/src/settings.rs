@@ -18,7 +18,7 @@ pub const CONFIGURATION_PATH: &str = "postgresql.conf";
 /// The file that `ALTER SYSTEM` writes.
 pub const AUTO_CONFIGURATION_PATH: &str = "postgresql.auto.conf";
 
-const DEFAULT_SETTINGS: [(&str, &str); 16] = [
+const DEFAULT_SETTINGS: [(&str, &str); 17] = [
     ("max_connections", "400"),
     ("max_prepared_transactions", "50"),
     // The automatic size is at most one WAL segment.
@@ -42,6 +42,8 @@ const DEFAULT_SETTINGS: [(&str, &str); 16] = [
     ("log_line_prefix", "[%p] "),
     ("log_checkpoints", "off"),
     ("checkpoint_warning", "0"),
+    // Otherwise pg_cron connects to the port that the server had when the job was created, and each server has its own.
+    ("cron.use_background_workers", "on"),
 ];
 
 /// Names that the agent sets or that would detach a server from it, besides the shim's `ENFORCED_SETTINGS`.

@@ -5,10 +5,10 @@
 
 use std::collections::BTreeMap;
 
-use branchline_types::Result;
+use branchline_types::{Result, ScheduledJobs};
 use serde::{Deserialize, Serialize};
 
-use crate::{Routing, SharedServer};
+use crate::{Routing, SharedServer, WriteFence};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Duty {
@@ -25,6 +25,7 @@ pub(crate) struct Duties {
     grants: BTreeMap<(Duty, String), u64>,
     /// The branch was created with `--allow-outbound`.
     allows_outbound: bool,
+    scheduled_jobs: ScheduledJobs,
     /// The agent is about to stop the server as idle.
     refuses_clients: bool,
     /// The metadata backup may lack the branch, so the loss of etcd could lose its commits.
@@ -48,6 +49,15 @@ impl Routing {
 
     pub fn lacks_backup(&self) -> bool {
         self.duties.lacks_backup
+    }
+
+    pub fn get_scheduled_jobs(&self) -> ScheduledJobs {
+        self.duties.scheduled_jobs
+    }
+
+    /// Behind a write fence, each run of a job would fail.
+    pub fn may_start_jobs(&self) -> bool {
+        self.duties.scheduled_jobs.is_enabled && self.get_write_fence(None) == WriteFence::None
     }
 
     pub fn may_connect_outbound(&self) -> bool {
@@ -75,6 +85,11 @@ impl SharedServer {
 
     pub fn set_lacks_backup(&self, lacks_backup: bool) -> Result<()> {
         self.update_routing(|routing| routing.duties.lacks_backup = lacks_backup)
+    }
+
+    /// Has no effect after a call with a later value.
+    pub fn set_scheduled_jobs(&self, jobs: ScheduledJobs) -> Result<()> {
+        self.update_routing(|routing| routing.duties.scheduled_jobs = jobs.max(routing.duties.scheduled_jobs))
     }
 
     pub fn allow_outbound(&self) -> Result<()> {

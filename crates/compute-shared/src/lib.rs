@@ -28,6 +28,7 @@
 mod duties;
 mod gateway_backends;
 mod huge_pages;
+mod jobs;
 mod lease;
 mod local_files;
 mod lock_transfer;
@@ -51,6 +52,7 @@ mod testing;
 
 pub use duties::Duty;
 pub use huge_pages::{HUGE_PAGE_BYTES, collapse_huge_page, map_aligned};
+pub use jobs::ConnectionKey;
 pub use local_files::{DiskReserve, FileError, LocalFile, compute_page_checksum};
 pub use pages::{
     Access, Backend, BufferedPage, HotPage, IndexPrefetcher, IndexScan, PageLoader, PageRanking, PageReader, ReadClass,

@@ -171,7 +171,7 @@ impl SharedServer {
 
     /// Call it after the change. Only a lease proves that no other server accepts transactions, and that a later handover
     /// carries the change.
-    fn confirm_route_change(&self) -> Result<()> {
+    pub fn confirm_route_change(&self) -> Result<()> {
         self.wait_for_lease(Duration::ZERO, || false)
     }
 

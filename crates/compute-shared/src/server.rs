@@ -16,6 +16,7 @@ use rustix::event::{EventfdFlags, eventfd};
 use zerocopy::FromBytes;
 
 use crate::gateway_backends::GatewayBackends;
+use crate::jobs::JobState;
 use crate::lease::Lease;
 use crate::local_files::checksums::ChecksumTable;
 use crate::memory::SharedMemory;
@@ -58,6 +59,7 @@ pub(crate) struct Header {
     pub release: ReleaseState,
     pub lease: Lease,
     pub routing: SharedRouting,
+    pub jobs: JobState,
     pub socket_permits: SocketPermits,
     pub gateway_backends: GatewayBackends,
     pub pages: PageState,

@@ -24,8 +24,8 @@ const MAX_PARAMETER_BYTES: usize = 1000;
 /// Other fields, such as an import's URI and a database's settings, can hold passwords.
 const RECORDED_FIELDS: &str = "allow_outbound branch cache_bytes databases discard_history endpoints force \
                                lifetime_seconds max_branch_count max_branch_ttl_seconds name node parent \
-                               postgres_directory restore_logins retention_seconds rules scope shard_count standby_count \
-                               target ttl_seconds";
+                               postgres_directory restore_logins retention_seconds rules scheduled_jobs_paused scope \
+                               shard_count standby_count target ttl_seconds";
 
 pub fn extract_parameters(body: &[u8]) -> serde_json::Map<String, serde_json::Value> {
     let mut fields: serde_json::Map<_, _> = serde_json::from_slice(body).unwrap_or_default();

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use branchline_metadata::records::*;
 use branchline_metadata::{RecordKey, Transaction, Versioned, pins};
-use branchline_types::{BranchId, Error, Result, Timestamp};
+use branchline_types::{BranchId, Error, Result, ScheduledJobs, Timestamp};
 
 use crate::api::{CreateBranch, MAIN_BRANCH, Target, WRITES_BRANCH};
 use crate::controller::Controller;
@@ -95,6 +95,7 @@ pub async fn build_creation(
         is_protected: false,
         cache_bytes: options.cache_bytes,
         allows_outbound: options.allow_outbound,
+        scheduled_jobs: ScheduledJobs::default(),
         password_suffix: owner.is_some().then(crate::passwords::generate_password),
         owner,
         postgres_directory: source.postgres_directory.clone(),

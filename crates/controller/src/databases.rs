@@ -8,7 +8,8 @@ use branchline_metadata::Transaction;
 use branchline_metadata::records::*;
 use branchline_rpc::calls::agent::{InitializeBranch, ValidateSettings};
 use branchline_types::{
-    BranchId, DatabaseId, Error, Generation, HashRange, LogPosition, Result, ShardId, StripeSize, Timestamp,
+    BranchId, DatabaseId, Error, Generation, HashRange, LogPosition, Result, ScheduledJobs, ShardId, StripeSize,
+    Timestamp,
 };
 
 use crate::api::{CreateDatabase, MAIN_BRANCH, UpdateDatabase};
@@ -133,6 +134,7 @@ impl PendingDatabase {
             is_protected: false,
             cache_bytes: None,
             allows_outbound: false,
+            scheduled_jobs: ScheduledJobs::ENABLED,
             owner: None,
             password_suffix: None,
             postgres_directory: crate::swap::get_default_installation(controller).await?,

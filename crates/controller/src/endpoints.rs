@@ -31,7 +31,7 @@ use crate::preconditions::{Preconditions, retry_while_fenced};
 use crate::records::ReplacedLoginsRecord;
 use crate::request::RequestId;
 use crate::route_fence::{AGENT_TIMEOUT, MAX_COMMIT_TIMEOUT, fence_previous_branches, wait_for_transfer_steps};
-use crate::{computes, history, names, writes_history};
+use crate::{computes, history, names, scheduled_jobs, writes_history};
 
 const GATEWAY_TIMEOUT: Duration = Duration::from_secs(1);
 /// Reads stay on the previous branch for at most this long while gateways open backends on the next one.
@@ -199,7 +199,7 @@ async fn leave_lost_branch(
             endpoint.read_only_branches.push(source.id);
         }
         // If the WAL returns, only servers that have read the new route may run.
-        let transaction = transaction
+        let mut transaction = transaction
             .require_unchanged(&current)
             .require_unchanged(&target)
             .require_unchanged(&source_log)
@@ -207,6 +207,9 @@ async fn leave_lost_branch(
             .put_record(&BranchRecord { expires_at: None, ..target.value.clone() })
             .delete_record::<ComputeRecord>(&source.id)
             .delete_record::<ComputeRecord>(&target.id);
+        if !endpoint.is_read_only {
+            transaction = scheduled_jobs::add_pause(controller, transaction, source.id).await?;
+        }
         let warning = format!(
             "branch {} forks from WAL that {} has lost, so its logins and sequences were not carried over",
             source.name, target.name
@@ -235,6 +238,10 @@ async fn build_route_change(
     let branch = names::find_branch(controller, database, &options.branch).await?;
     crate::tokens::check_unowned(database, &branch)?;
     let server = computes::ensure_production_server(controller, branch.id).await?;
+    // Only the write fence stops the jobs of a server that has not heard from etcd since the endpoint left it.
+    if current.read_only_branches.contains(&branch.id) {
+        scheduled_jobs::update_server(controller, branch.id).await?;
+    }
     // A read-write endpoint's transfer replaces the logins, after everything that can refuse it.
     if current.is_read_only {
         endpoint_transfer::prepare_logins(controller, database, branch.id, login_policy, &preconditions).await?;
@@ -429,6 +436,7 @@ async fn end_transfer(
                 .require_unchanged(&branch)
                 .put_record(&BranchRecord { expires_at: None, ..branch.value.clone() })
                 .delete_record::<ReplacedLoginsRecord>(&endpoint.branch);
+            transaction = scheduled_jobs::add_pause(controller, transaction, transfer.source).await?;
         }
         if let Some(revision) = metadata.commit_transaction(transaction.put_record(&ended)).await? {
             return Ok(Versioned { value: ended, revision });

@@ -39,6 +39,7 @@ mod request;
 mod resources;
 mod restore;
 mod route_fence;
+mod scheduled_jobs;
 mod server_logs;
 mod shard_handover;
 mod sources;

@@ -123,6 +123,7 @@ pub async fn list_branches(
             expires_at: branch.expires_at,
             protected: branch.is_protected,
             allow_outbound: branch.allows_outbound,
+            scheduled_jobs_paused: !branch.scheduled_jobs.is_enabled,
             owner: branch.owner.clone(),
             endpoints: endpoints
                 .iter()
@@ -171,6 +172,7 @@ pub async fn build_endpoint(controller: &Controller, endpoint: &EndpointRecord) 
             None => None,
         },
         read_only: endpoint.is_read_only,
+        scheduled_jobs_paused: !branch.value.scheduled_jobs.is_enabled,
         left_behind: None,
     })
 }

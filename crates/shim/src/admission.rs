@@ -390,6 +390,7 @@ pub fn check_transaction_may_write() {
         raise_error(sys::ERROR, SERIALIZATION_FAILURE, REPLACEMENT_MESSAGE.to_owned());
     }
     check_write_fence("commit");
+    crate::scheduled_jobs::check_job_commit();
 }
 
 /// Refuses `action` if the transaction has outlasted a move of the read-write endpoint.
@@ -410,6 +411,7 @@ pub fn finish_transaction() {
     crate::interception::builtins::finish_transaction();
     if IS_COMMITTING.swap(false, Relaxed) {
         get_server().finish_commit();
+        crate::scheduled_jobs::finish_transaction();
     }
     // A statement that commits internally, such as CALL, has had effects, so it cannot move to another server.
     let is_internal = !read_global!(ActivePortal).is_null();

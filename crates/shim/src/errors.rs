@@ -76,7 +76,7 @@ static IO_ERROR_CAUSE: Mutex<Option<IoErrorCause>> = Mutex::new(None);
 static NEXT_LOG_HOOK: OnceLock<sys::emit_log_hook_type> = OnceLock::new();
 
 #[track_caller]
-fn report_message(level: c_int, state: SqlState, message: String) {
+pub fn report_message(level: c_int, state: SqlState, message: String) {
     let location = Location::caller();
     // SAFETY: this is the sequence of `ereport`. The message is copied and dropped before `errfinish` can jump.
     unsafe {

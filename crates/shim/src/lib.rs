@@ -48,6 +48,7 @@ mod relation_names;
 mod release;
 mod restrictions;
 mod retransmission;
+mod scheduled_jobs;
 mod sequences;
 mod session_state;
 mod setval;

@@ -68,6 +68,7 @@ unsafe extern "C" fn open_server_library(path: *const c_char, flags: c_int) -> *
             let lists = [
                 crate::explicit_flush::IMPORTS,
                 crate::commit::IMPORTS,
+                crate::scheduled_jobs::IMPORTS,
                 crate::read_only::IMPORTS,
                 crate::release::IMPORTS,
                 crate::release::catalog_lookups::select_imports(path_text),

@@ -15,6 +15,7 @@ mod id;
 mod key;
 mod position;
 mod quantities;
+mod scheduled_jobs;
 mod secret;
 mod shard;
 mod timestamp;
@@ -27,6 +28,7 @@ pub use id::{BranchId, ClusterId, ComputeId, DatabaseId, EpochNumber, Generation
 pub use key::{Fork, Key, KeyKind, RelationFork, RelationId};
 pub use position::{ForkPoint, LogPosition, Lsn};
 pub use quantities::{format_seconds, format_size, parse_duration, parse_seconds, parse_size};
+pub use scheduled_jobs::ScheduledJobs;
 pub use secret::Secret;
 pub use shard::{HashRange, ShardFilter, StripeSize};
 pub use timestamp::Timestamp;

@@ -2,7 +2,7 @@
 
 use std::collections::{HashMap, HashSet};
 
-use branchline_controller::api::{Branch, CreateBranch, Deleted, RecoverBranch, Target};
+use branchline_controller::api::{Branch, CreateBranch, Deleted, RecoverBranch, Target, UpdateBranch};
 use branchline_types::{Error, Lsn, Result, Timestamp, parse_size};
 use reqwest::Method;
 
@@ -38,6 +38,13 @@ pub enum BranchCommand {
     },
     /// Show a branch and its server
     Show { branch: BranchName },
+    /// Change a branch, also while its server runs
+    Update {
+        branch: BranchName,
+        /// Resume or pause the background workers of extensions such as pg_cron; a new branch starts with them paused
+        #[arg(long, value_name = "on|off")]
+        scheduled_jobs: Switch,
+    },
     /// Delete a branch; its descendants stay whole
     Delete { branch: BranchName },
     /// Bring back a branch that was deleted within 24 hours and within the retention
@@ -56,6 +63,12 @@ pub enum BranchCommand {
         #[arg(long)]
         accept_data_loss: bool,
     },
+}
+
+#[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
+pub enum Switch {
+    On,
+    Off,
 }
 
 #[derive(clap::Args)]
@@ -152,6 +165,13 @@ impl BranchCommand {
             Self::Show { branch } => {
                 output.print_result(&client.get_resource(&branch.build_path(&[])).await?, format_branch)
             }
+            Self::Update { branch, scheduled_jobs } => {
+                let request = UpdateBranch { scheduled_jobs_paused: scheduled_jobs == Switch::Off };
+                output.print_result(
+                    &client.send_body(Method::PATCH, &branch.build_path(&[]), &request).await?,
+                    format_branch,
+                )
+            }
             Self::Delete { branch } => {
                 let deleted: Deleted = client.delete_resource(&branch.build_path(&[])).await?;
                 output.print_result(&deleted, |_| {
@@ -179,6 +199,7 @@ pub fn format_branch(branch: &Branch) -> String {
         ("Created", branch.created_at.to_string()),
         ("Expires", format_optional(branch.expires_at)),
         ("Protected", if branch.protected { "yes" } else { "no" }.to_owned()),
+        ("Scheduled jobs", if branch.scheduled_jobs_paused { "paused" } else { "on" }.to_owned()),
         ("Owner", format_optional(branch.owner.as_ref())),
         ("Endpoints", format_list(&branch.endpoints)),
         ("Server", format_server(branch)),

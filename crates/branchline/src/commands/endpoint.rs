@@ -100,6 +100,17 @@ fn format_disabled_subscription(name: &str) -> String {
     )
 }
 
+/// Returns sentences on a new line about the branch that `writes` now points to, or nothing.
+pub fn describe_paused_jobs(database: &str, branch: &str, are_jobs_paused: bool) -> String {
+    if !are_jobs_paused {
+        return String::new();
+    }
+    format!(
+        "\nThe scheduled jobs of {database}/{branch} are paused, because one of them may have made the mistake. Correct \
+         it, and then run `branchline branch update {database}/{branch} --scheduled-jobs on`."
+    )
+}
+
 impl EndpointCommand {
     pub async fn run_command(self, session: &Session) -> Result<()> {
         let client = session.location.create_api_client()?;
@@ -132,7 +143,9 @@ impl EndpointCommand {
                     show_spinner(format!("Moving {name}"), client.send_body(Method::PUT, &path, &request)).await?;
                 let left_behind = describe_diverged_commits(&client, &database, &endpoint.left_behind).await;
                 session.output.print_result(&endpoint, |endpoint| {
-                    format!("{name} points to {database}/{}.{left_behind}", endpoint.branch)
+                    let are_jobs_paused = endpoint.scheduled_jobs_paused && !endpoint.read_only;
+                    let jobs = describe_paused_jobs(&database, &endpoint.branch, are_jobs_paused);
+                    format!("{name} points to {database}/{}.{left_behind}{jobs}", endpoint.branch)
                 })
             }
         }

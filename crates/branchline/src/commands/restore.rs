@@ -8,7 +8,7 @@ use reqwest::Method;
 
 use super::Session;
 use super::branch::{TargetArguments, format_branch, format_resolved_target, format_target};
-use super::endpoint::{TransferArguments, describe_diverged_commits};
+use super::endpoint::{TransferArguments, describe_diverged_commits, describe_paused_jobs};
 use crate::output::show_spinner;
 use crate::values::{BranchName, parse_duration, parse_name, strip_database};
 
@@ -67,9 +67,11 @@ impl RestoreArguments {
         let branch: Branch =
             show_spinner(format!("Restoring {origin}"), client.send_body(Method::POST, &path, &request)).await?;
         let left_behind = describe_diverged_commits(&client, &branch.database, &branch.left_behind).await;
+        let are_jobs_paused = branch.scheduled_jobs_paused && branch.left_behind.is_some();
+        let jobs = describe_paused_jobs(&branch.database, &branch.name, are_jobs_paused);
         session.output.print_result(&branch, |branch| {
             format!(
-                "Restored {} {} in {:.2} s.{}{left_behind}\n\n{}",
+                "Restored {} {} in {:.2} s.{}{left_behind}{jobs}\n\n{}",
                 self.branch,
                 format_resolved_target(request.target, branch),
                 start_time.elapsed().as_secs_f64(),

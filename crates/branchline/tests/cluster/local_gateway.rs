@@ -20,7 +20,7 @@ struct LocalGateway {
     port: u16,
 }
 
-async fn create_token(cluster: &TestCluster, name: &str, scope: &str) -> String {
+pub async fn create_token(cluster: &TestCluster, name: &str, scope: &str) -> String {
     let token = cluster.run_json(&["token", "create", name, "--scope", scope, "--database", "shop"]).await;
     let path = cluster.get_directory().join(format!("{name}.token"));
     std::fs::write(&path, get_text(&token["token"])).unwrap();

@@ -60,6 +60,7 @@ mod restore;
 mod retention;
 mod rolling_upgrade;
 mod route_fence;
+mod scheduled_jobs;
 mod secrets;
 mod server_events;
 mod server_health;

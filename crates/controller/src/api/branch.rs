@@ -42,6 +42,13 @@ pub struct CreateBranch {
     pub allow_outbound: bool,
 }
 
+/// `PATCH /v1/databases/{database}/branches/{branch}` returns the [`Branch`] once its server has applied the change.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct UpdateBranch {
+    pub scheduled_jobs_paused: bool,
+}
+
 /// `POST /v1/databases/{database}/branches/{branch}/restore` returns the new [`Branch`] once it serves the endpoints.
 #[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
@@ -91,6 +98,9 @@ pub struct Branch {
     pub protected: bool,
     #[serde(default)]
     pub allow_outbound: bool,
+    /// The background workers of extensions, and their local connections, write nothing.
+    #[serde(default)]
+    pub scheduled_jobs_paused: bool,
     /// The token with the scope `branches` that created it.
     pub owner: Option<String>,
     /// The endpoints that point to this branch.

@@ -115,6 +115,8 @@ pub struct Endpoint {
     #[serde(default)]
     pub pending_branch: Option<String>,
     pub read_only: bool,
+    /// As in the branch.
+    pub scheduled_jobs_paused: bool,
     /// Only in the response to a move of a read-write endpoint.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub left_behind: Option<DivergedCommits>,

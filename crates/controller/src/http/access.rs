@@ -22,7 +22,7 @@ use crate::tokens::{Caller, TokenRecord};
 use crate::{audit, tokens};
 
 /// The least scope of each route that does not need `admin`. The handlers check who owns a branch.
-const ROUTE_SCOPES: [(Method, &str, TokenScope); 12] = [
+const ROUTE_SCOPES: [(Method, &str, TokenScope); 13] = [
     (Method::GET, "/v1/nodes", TokenScope::Read),
     (Method::GET, "/v1/databases", TokenScope::Read),
     (Method::GET, "/v1/databases/{database}", TokenScope::Read),
@@ -32,16 +32,18 @@ const ROUTE_SCOPES: [(Method, &str, TokenScope); 12] = [
     (Method::GET, "/v1/databases/{database}/branches/{branch}/history", TokenScope::Read),
     (Method::POST, "/v1/databases/{database}/branches", TokenScope::Branches),
     (Method::GET, "/v1/databases/{database}/branches/{branch}/uri", TokenScope::Branches),
+    (Method::PATCH, "/v1/databases/{database}/branches/{branch}", TokenScope::Branches),
     (Method::DELETE, "/v1/databases/{database}/branches/{branch}", TokenScope::Branches),
     (Method::POST, "/v1/databases/{database}/branches/{branch}/restore", TokenScope::Restore),
     (Method::PUT, "/v1/databases/{database}/endpoints/{endpoint}", TokenScope::Restore),
 ];
 
 /// These protect or delete data, or revoke access, so they succeed only once the loss of etcd cannot undo them.
-const DURABLE_ROUTES: [(Method, &str); 9] = [
+const DURABLE_ROUTES: [(Method, &str); 10] = [
     (Method::POST, "/v1/databases/{database}/branches/{branch}/protect"),
     (Method::POST, "/v1/databases/{database}/branches/{branch}/undelete"),
     (Method::PATCH, "/v1/databases/{database}"),
+    (Method::PATCH, "/v1/databases/{database}/branches/{branch}"),
     (Method::POST, "/v1/databases/{database}/rotate-password"),
     (Method::PUT, "/v1/databases/{database}/access-rules"),
     (Method::DELETE, "/v1/tokens/{name}"),

@@ -15,12 +15,12 @@ use crate::names::{find_branch, find_branch_without_waiting, find_database};
 use crate::operations::{Operation, run_operation};
 use crate::request::RequestId;
 use crate::tokens::{self, Caller};
-use crate::{branches, restore, uris, views};
+use crate::{branches, restore, scheduled_jobs, uris, views};
 
 pub fn build_routes() -> OpenApiRouter<Arc<Controller>> {
     OpenApiRouter::new()
         .routes(routes!(list_branches, create_branch))
-        .routes(routes!(show_branch, delete_branch))
+        .routes(routes!(show_branch, update_branch, delete_branch))
         .routes(routes!(undelete_branch))
         .routes(routes!(protect_branch))
         .routes(routes!(unprotect_branch))
@@ -74,6 +74,24 @@ async fn show_branch(
     let database = find_database(&controller, &database).await?;
     let branch = find_branch_without_waiting(&controller, &database, &branch).await?;
     Ok(Json(redact_branch(&caller, views::build_branch(&controller, &database, branch.id).await?)))
+}
+
+#[utoipa::path(
+    patch, path = "/v1/databases/{database}/branches/{branch}",
+    request_body = UpdateBranch, responses((status = OK, body = Branch))
+)]
+async fn update_branch(
+    Extension(caller): Extension<Caller>,
+    State(controller): Shared,
+    request: RequestId,
+    Path((database, branch)): Path<(String, String)>,
+    Body(options): Body<UpdateBranch>,
+) -> ApiResult<Branch> {
+    let database = find_database(&controller, &database).await?;
+    let is_enabled = !options.scheduled_jobs_paused;
+    let branch =
+        scheduled_jobs::set_scheduled_jobs(&controller, &request, &caller, &database, &branch, is_enabled).await?;
+    Ok(Json(redact_branch(&caller, views::build_branch(&controller, &database, branch).await?)))
 }
 
 #[utoipa::path(delete, path = "/v1/databases/{database}/branches/{branch}", responses((status = OK, body = Deleted)))]

@@ -47,16 +47,25 @@ fn build_labels(controller: &Controller, endpoint: &EndpointRecord) -> Option<Me
     ])
 }
 
+/// An endpoint for which `get_value` returns `None` has no sample.
+fn register_endpoint_gauge(
+    controller: &Arc<Controller>,
+    name: &'static str,
+    help: &'static str,
+    get_value: impl Fn(&Controller, &EndpointRecord) -> Option<bool> + Send + Sync + 'static,
+) {
+    SampledMetric::create_gauge(name, help).register_sampler(&controller.context, controller, move |controller| {
+        let read_sample = |endpoint: &EndpointRecord| {
+            Some((build_labels(controller, endpoint)?, get_value(controller, endpoint)?.into()))
+        };
+        controller.endpoints.list_records(&()).iter().filter_map(|endpoint| read_sample(endpoint)).collect()
+    });
+}
+
 pub fn register_endpoint_gauges(controller: &Arc<Controller>) {
     let register_gauge = |name, help, predicate: fn(&ComputeStatusRecord) -> bool| {
-        SampledMetric::create_gauge(name, help).register_sampler(&controller.context, controller, move |controller| {
-            let read_sample = |endpoint: &EndpointRecord| {
-                Some((
-                    build_labels(controller, endpoint)?,
-                    check_primary_status(controller, endpoint.branch, predicate).into(),
-                ))
-            };
-            controller.endpoints.list_records(&()).iter().filter_map(|endpoint| read_sample(endpoint)).collect()
+        register_endpoint_gauge(controller, name, help, move |controller, endpoint| {
+            Some(check_primary_status(controller, endpoint.branch, predicate))
         });
     };
     register_gauge("endpoint_available", "1 if the endpoint's branch has a running server", is_running);
@@ -65,6 +74,11 @@ pub fn register_endpoint_gauges(controller: &Arc<Controller>) {
     });
     register_gauge("endpoint_throttled", "1 if that server's WAL rate is limited", |status| {
         status.backpressure.is_some()
+    });
+    let help = "1 if the scheduled jobs of a read-write endpoint's branch are paused";
+    register_endpoint_gauge(controller, "scheduled_jobs_paused", help, |controller, endpoint| {
+        let branch = controller.branches.get_record(&endpoint.branch)?;
+        (!endpoint.is_read_only).then_some(!branch.scheduled_jobs.is_enabled)
     });
 }
 

@@ -52,6 +52,7 @@ async fn create_child(cluster: &Cluster, branch: BranchId, position: LogPosition
         expires_at: None,
         is_protected: false,
         allows_outbound: false,
+        scheduled_jobs: Default::default(),
         owner: None,
         password_suffix: None,
         postgres_directory: None,

@@ -2,7 +2,7 @@
 
 use std::path::PathBuf;
 
-use branchline_types::{BranchId, ComputeId, DatabaseId, ForkPoint, Lsn, Secret, Timestamp};
+use branchline_types::{BranchId, ComputeId, DatabaseId, ForkPoint, Lsn, ScheduledJobs, Secret, Timestamp};
 use serde::{Deserialize, Serialize};
 
 use super::DatabaseRecord;
@@ -30,6 +30,9 @@ pub struct BranchRecord {
     /// Its server may open outbound connections although no endpoint points to it. Children do not inherit it.
     #[serde(default)]
     pub allows_outbound: bool,
+    /// Children do not inherit it, and the transaction that ends a move of `writes` away from the branch disables it.
+    #[serde(default)]
+    pub scheduled_jobs: ScheduledJobs,
     /// Name of the API token that created the branch, unless that token may do everything.
     pub owner: Option<String>,
     /// Random text that extends the superuser's password on a branch with an `owner`, who can read its verifier.

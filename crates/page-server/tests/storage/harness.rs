@@ -191,6 +191,7 @@ impl Storage {
             is_protected: false,
             cache_bytes: None,
             allows_outbound: false,
+            scheduled_jobs: Default::default(),
             owner: None,
             password_suffix: None,
             deleted_at: None,

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
 use std::time::Duration;
 
-use branchline_types::{BranchId, ComputeId, LogPosition, Lsn, NodeName, Secret, Timestamp};
+use branchline_types::{BranchId, ComputeId, LogPosition, Lsn, NodeName, ScheduledJobs, Secret, Timestamp};
 use serde::{Deserialize, Serialize};
 
 use super::gateway::{ConnectionReport, SwapReport};
@@ -82,6 +82,14 @@ pub struct AllowWrites {
     pub route_version: u64,
 }
 define_call!(AllowWrites => ());
+
+/// Returns once the server has `jobs` or a later value. After a pause, no job's commit is still in progress.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct SetScheduledJobs {
+    pub branch: BranchId,
+    pub jobs: ScheduledJobs,
+}
+define_call!(SetScheduledJobs => ());
 
 /// Stops a compute that its branch's record no longer names, and waits briefly for it to release the log.
 #[derive(Debug, Serialize, Deserialize)]

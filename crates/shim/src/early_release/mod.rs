@@ -15,7 +15,7 @@
 
 mod output;
 mod suspension;
-mod sys;
+pub mod sys;
 
 use std::cell::Cell;
 use std::ffi::{c_int, c_void};

@@ -394,6 +394,9 @@ export_functions! {
             Some(result) => convert_result(result.map_err(Into::into)),
             None => syscall(libc::SYS_recvfrom, socket, buffer, count, flags, no_address, no_address),
         };
+        if result >= 0 && find_server().is_some() {
+            crate::scheduled_jobs::check_input(socket);
+        }
         if result > 0 {
             crate::login_origin::check_login(socket);
         }

@@ -116,6 +116,8 @@ declare_postgres_interface! {
         NONDEFAULT_LINK_OFFSET = 88 => "offsetof(struct config_generic, nondef_link)";
         PORT_CLIENT_ADDRESS_OFFSET = 152 => "offsetof(Port, raddr.addr)";
         STATUS_CLIENT_ADDRESS_OFFSET = 56 => "offsetof(PgBackendStatus, st_clientaddr.addr)";
+        WORKER_NAME_OFFSET = 0 => "offsetof(BackgroundWorker, bgw_name)";
+        WORKER_LIBRARY_OFFSET = 204 => "offsetof(BackgroundWorker, bgw_library_name)";
         LOCATOR_SIZE = 12 => "sizeof(RelFileLocator)";
         RELATION_LOCATOR_OFFSET = 0 => "offsetof(RelationData, rd_locator)";
         RELATION_NAME_OFFSET = 4 => "offsetof(FormData_pg_class, relname)";
@@ -127,6 +129,7 @@ declare_postgres_interface! {
     structures {
         AlterSystemStmt { setstmt: *mut VariableSetStmt = 8 }
         AlterTableStmt { relation: *mut RangeVar = 8 }
+        BackgroundWorker { bgw_flags: c_int = 192, bgw_restart_time: c_int = 200, bgw_notify_pid: c_int = 1464 }
         BufferDescPadded {}
         BufferTag { spcOid: u32 = 0, dbOid: u32 = 4, relNumber: u32 = 8, forkNum: ForkNumber = 12, blockNum: u32 = 16 }
         CreateTableSpaceStmt { location: *mut c_char = 24 }
@@ -221,12 +224,14 @@ declare_postgres_interface! {
         MainLWLockArray: *mut LWLockPadded;
         MyBEEntry: *mut PgBackendStatus;
         MyBackendType: BackendType;
+        MyBgworkerEntry: *mut BackgroundWorker;
         MyDatabaseId: Oid;
         MyProc: *mut PGPROC;
         MyProcPort: *mut Port;
         MyReplicationSlot: *mut ReplicationSlot;
         NBuffers: c_int;
         ParallelWorkerNumber: c_int;
+        PostPortNumber: c_int;
         PostmasterPid: c_int;
         ProcDiePending: c_int;
         ProcLastRecPtr: XLogRecPtr;
@@ -341,6 +346,7 @@ declare_postgres_interface! {
         fn cstring_to_text(value: *const c_char) -> *mut text;
         fn text_to_cstring(value: *const text) -> *mut c_char;
         fn errcode(code: c_int) -> c_int;
+        fn die(signal: c_int);
         fn errfinish(file: *const c_char, line: c_int, function: *const c_char);
         fn errstart(level: c_int, domain: *const c_char) -> bool;
         fn find_option(name: *const c_char, should_create: bool, is_missing_allowed: bool, level: c_int) -> *mut config_generic;

@@ -77,6 +77,7 @@ fn build_branch_record(id: BranchId, ancestry: Vec<ForkPoint>) -> BranchRecord {
         is_protected: false,
         cache_bytes: None,
         allows_outbound: false,
+        scheduled_jobs: Default::default(),
         password_suffix: None,
         postgres_directory: None,
         deleted_at: None,
