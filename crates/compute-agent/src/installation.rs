@@ -14,7 +14,7 @@ use crate::blocking::run_blocking;
 use crate::confinement::DATA_DIRECTORY_ALIAS;
 use crate::directory::{DirectoryAllocator, ServerDirectory};
 
-const SUPPORTED_MAJOR_VERSION: &str = "18";
+pub const SUPPORTED_MAJOR_VERSION: &str = "18";
 const SCRIPT_PATH: &str = "../self-test.sql";
 
 pub struct Installations {

@@ -42,8 +42,12 @@ struct FunctionRow {
 }
 
 pub async fn list_libraries(uri: &Secret, database_oid: &str) -> Result<Vec<String>> {
-    flush_recent_changes(uri, database_oid).await?;
     let connection = &mut SourceConnection::connect(uri).await?;
+    // SQL cannot read a Branchline server's relation files. The imported server reports a library that its host lacks.
+    if connection.query_row("SELECT current_setting('branchline.route_version', true) IS NOT NULL").await? == ["t"] {
+        return Ok(Vec::new());
+    }
+    flush_recent_changes(uri, database_oid).await?;
     let rows = read_function_rows(connection, database_oid).await?;
     let query = "SELECT pg_snapshot_xmax(pg_current_snapshot())";
     let next_xid: u64 = parse_column(connection.run_command(query).await?.first(), 0)?;

@@ -40,11 +40,14 @@ pub type Row = Vec<String>;
 pub struct SourceConnection {
     socket: Box<dyn Socket>,
     input: BytesMut,
+    pub server_version: String,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum ConnectionKind {
     Sql,
+    /// It sets no options, because an earlier release refuses the login if it does not know one.
+    VersionCheck,
     /// It takes one of the source's WAL senders, of which an import may have only one.
     Replication,
 }
@@ -73,7 +76,8 @@ impl SourceConnection {
 
     pub async fn connect_with(config: &Config, kind: ConnectionKind) -> Result<Self> {
         let open_session = async {
-            let mut connection = Self { socket: open_socket(config).await?, input: BytesMut::new() };
+            let mut connection =
+                Self { socket: open_socket(config).await?, input: BytesMut::new(), server_version: String::new() };
             connection.start_session(config, kind).await.map(|()| connection)
         };
         let timeout_error = |_| Error::unavailable(format!("no answer within {CONNECT_TIMEOUT:?}"));
@@ -84,7 +88,8 @@ impl SourceConnection {
     async fn start_session(&mut self, config: &Config, kind: ConnectionKind) -> Result<()> {
         let user = config.get_user().unwrap_or_default();
         // A proxy can choose the server by the URI's options.
-        let options = format!("{} {SESSION_OPTIONS}", config.get_options().unwrap_or_default());
+        let session_options = if kind == ConnectionKind::VersionCheck { "" } else { SESSION_OPTIONS };
+        let options = format!("{} {session_options}", config.get_options().unwrap_or_default());
         let parameters = [
             ("user", user),
             ("database", config.get_dbname().unwrap_or("postgres")),
@@ -184,6 +189,9 @@ impl SourceConnection {
             }
             match Message::parse(&mut self.input)? {
                 Some(Message::ErrorResponse(body)) => return Err(convert_server_error(&body)),
+                Some(Message::ParameterStatus(body)) if matches!(body.name(), Ok("server_version")) => {
+                    self.server_version = body.value()?.to_owned();
+                }
                 Some(Message::NoticeResponse(_) | Message::ParameterStatus(_)) => {}
                 Some(message) => return Ok(message),
                 None => {

@@ -5,33 +5,32 @@ use branchline_rpc::calls::import::SourceDescription;
 use branchline_types::{Error, Lsn, Result, Secret};
 use postgres_protocol::escape::{escape_identifier, escape_literal};
 
-use super::connection::{SourceConnection, is_source_running, parse_column, parse_source_uri};
+use super::connection::{ConnectionKind, SourceConnection, is_source_running, parse_column, parse_source_uri};
 use super::follow::reserve_wal;
 use super::record::PROGRESS_INTERVAL;
 use super::repair::{check_imported_transactions, check_prepared_transactions};
 use crate::admin::AdminSessions;
 use crate::cluster_client::ClusterClient;
-
-const SUPPORTED_MAJOR_VERSION: u32 = 18;
+use crate::installation::SUPPORTED_MAJOR_VERSION;
 
 /// Refuses a source that cannot be imported, before anything is copied.
 pub async fn inspect_source(uri: &Secret) -> Result<SourceDescription> {
     // A wrong address or certificate is the likely cause, so the caller should report it instead of retrying.
-    let mut connection = SourceConnection::connect(uri)
-        .await
-        .map_err(|error| if error.is_retryable() { Error::internal(error) } else { error })?;
-    let query = "SELECT current_setting('server_version_num')::int / 10000, session_user, \
-        current_setting('is_superuser'), pg_is_in_recovery(), \
+    let convert_error = |error: Error| if error.is_retryable() { Error::internal(error) } else { error };
+    let refuse = |reason: String| Err(Error::refused(format!("the source cannot be imported: {reason}")));
+    let login = SourceConnection::connect_with(&parse_source_uri(uri)?, ConnectionKind::VersionCheck).await;
+    let version = login.map(|connection| connection.server_version).map_err(convert_error)?;
+    if version.split(|character: char| !character.is_ascii_digit()).next() != Some(SUPPORTED_MAJOR_VERSION) {
+        return refuse(format!(
+            "it runs PostgreSQL {version}; upgrade it to {SUPPORTED_MAJOR_VERSION}, or use pg_dump"
+        ));
+    }
+    let mut connection = SourceConnection::connect(uri).await.map_err(convert_error)?;
+    let query = "SELECT session_user, current_setting('is_superuser'), pg_is_in_recovery(), \
         (SELECT string_agg(spcname, ', ') FROM pg_tablespace WHERE spcname NOT IN ('pg_default', 'pg_global')), \
         (SELECT setting FROM pg_settings WHERE name = 'wal_segment_size')";
-    let [major_version, superuser, is_superuser, is_standby, tablespaces, segment_bytes] =
-        connection.query_row(query).await?;
-    let refuse = |reason: String| Err(Error::refused(format!("the source cannot be imported: {reason}")));
-    if major_version != SUPPORTED_MAJOR_VERSION.to_string() {
-        return refuse(format!(
-            "it runs PostgreSQL {major_version}; upgrade it to {SUPPORTED_MAJOR_VERSION}, or use pg_dump"
-        ));
-    } else if is_superuser != "on" {
+    let [superuser, is_superuser, is_standby, tablespaces, segment_bytes] = connection.query_row(query).await?;
+    if is_superuser != "on" {
         return refuse(format!("the role {superuser} is not a superuser"));
     } else if is_standby == "t" {
         return refuse("it is a standby; import from its primary".to_owned());
