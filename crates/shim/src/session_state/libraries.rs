@@ -15,6 +15,7 @@ use super::blocking::record_permanent_reason;
 use super::sys::{self, Oid};
 use crate::postgres::{get_library_name, get_setting};
 
+/// A final `*` matches any suffix, such as a version number.
 const STATELESS_LIBRARIES: &str = include_str!("stateless_libraries.txt");
 /// More names for `STATELESS_LIBRARIES`, separated by commas.
 const STATELESS_LIBRARIES_SETTING: &str = "branchline.stateless_libraries";
@@ -86,7 +87,8 @@ fn record_function(function: Oid) {
     KNOWN_FUNCTIONS.lock().expect("a panic aborts").insert(function);
     let path_text = path.to_string_lossy();
     let name = get_library_name(&path_text);
-    let is_listed = |names: &str| names.split([',', ' ', '\n']).any(|listed| listed == name);
+    let is_match = |listed: &str| listed.strip_suffix('*').map_or(listed == name, |prefix| name.starts_with(prefix));
+    let is_listed = |names: &str| names.split([',', ' ', '\n']).any(is_match);
     if function < sys::FirstNormalObjectId
         || (is_listed(STATELESS_LIBRARIES) && !STATEFUL_SYMBOLS.contains(&symbol))
         || is_listed(&get_setting(STATELESS_LIBRARIES_SETTING))
