@@ -19,6 +19,8 @@ pub const ENFORCED_SETTINGS: &[(&str, &str)] = &[
     // The data directory is disposable, so preparing and syncing its files only costs time.
     ("wal_init_zero", "off"),
     ("recovery_init_sync_method", "syncfs"),
+    // The collector's files would be lost with that directory, and would keep every entry from `branchline logs`.
+    ("logging_collector", "off"),
 ];
 
 /// With the value `off`, only one WAL flush is in flight. That about doubles commit latency, and sends fewer and larger

@@ -8,7 +8,7 @@ use branchline_rpc::calls::agent::SetScheduledJobs;
 use branchline_types::{BranchId, Error, Result, ResultExt};
 
 use crate::controller::{Controller, retry_until_timeout};
-use crate::endpoints::{WRITES_ENDPOINT, find_settled_endpoint};
+use crate::endpoints::{WRITES_ENDPOINT, wait_for_settled_writes};
 use crate::request::RequestId;
 use crate::route_fence::AGENT_TIMEOUT;
 use crate::tokens::Caller;
@@ -27,7 +27,7 @@ pub async fn set_scheduled_jobs(
     is_enabled: bool,
 ) -> Result<BranchId> {
     let build_transaction = || async {
-        let writes = find_settled_endpoint(controller, database, WRITES_ENDPOINT).await?;
+        let writes = wait_for_settled_writes(controller, database).await?;
         let mut branch = names::find_branch(controller, database, name).await?;
         caller.check_owner(&branch)?;
         if is_enabled && writes.read_only_branches.contains(&branch.id) {

@@ -163,16 +163,17 @@ pub async fn build_branch(controller: &Controller, database: &DatabaseRecord, br
 }
 
 pub async fn build_endpoint(controller: &Controller, endpoint: &EndpointRecord) -> Result<api::Endpoint> {
-    let load_name = async |id| Result::<_>::Ok(controller.metadata.get_required::<BranchRecord>(&id).await?.value.name);
+    let load_branch = async |id| controller.metadata.get_required::<BranchRecord>(&id).await;
+    let branch = load_branch(endpoint.get_settled_branch()).await?.value;
     Ok(api::Endpoint {
         name: endpoint.name.clone(),
-        branch: load_name(endpoint.get_settled_branch()).await?,
+        branch: branch.name,
         pending_branch: match endpoint.get_pending_transfer() {
-            Some(_) => Some(load_name(endpoint.branch).await?),
+            Some(_) => Some(load_branch(endpoint.branch).await?.value.name),
             None => None,
         },
         read_only: endpoint.is_read_only,
-        scheduled_jobs_paused: !branch.value.scheduled_jobs.is_enabled,
+        scheduled_jobs_paused: !branch.scheduled_jobs.is_enabled,
         left_behind: None,
     })
 }

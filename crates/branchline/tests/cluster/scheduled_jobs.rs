@@ -99,9 +99,9 @@ async fn jobs_follow_model_through_random_operations() {
     let mut writes_index = 0;
     for mode in MODES {
         set_job_setting(&cluster, "mode", mode).await;
-        let mut operations = ["on", "on", "off", "swap", "crash", "move"];
+        let mut operations = ["on", "swap", "crash", "move"];
         operations.shuffle(&mut random);
-        for operation in operations {
+        for operation in ["on", "off"].into_iter().chain(operations) {
             let (index, branch) = (writes_index, branches[writes_index]);
             match operation {
                 "swap" => drop(cluster.run_json(&["swap", branch]).await),

@@ -2,7 +2,7 @@
 //!
 //! A migration works on JSON, because the record types describe only the latest format.
 
-use branchline_types::{Error, Result};
+use branchline_types::{BranchId, Error, Result};
 use semver::Version;
 use serde::Deserialize;
 use serde_json::{Value, json};
@@ -22,6 +22,8 @@ pub(super) static MIGRATIONS: &[Migration] = &[
     Migration { release: RELEASE_0_2, table: "archiving", convert_record: remove_resent_history_files },
     Migration { release: RELEASE_0_2, table: "archiving-cursors", convert_record: remove_timeline_aliases },
     Migration { release: RELEASE_0_2, table: "endpoints", convert_record: remove_forced_transfer },
+    Migration { release: RELEASE_0_2, table: "branches", convert_record: add_scheduled_jobs },
+    Migration { release: RELEASE_0_2, table: "databases", convert_record: remove_logging_collector },
 ];
 
 /// Returns `None` for an absent or null field.
@@ -59,6 +61,26 @@ fn remove_timeline_aliases(cursor: &mut Value, _: &mut Conversion) -> Result<()>
 fn remove_forced_transfer(endpoint: &mut Value, _: &mut Conversion) -> Result<()> {
     if !endpoint["transfer"]["forced"].is_null() {
         remove_field(endpoint, "transfer");
+    }
+    Ok(())
+}
+
+/// Jobs keep running only on the branch of `writes`, which a pending move can still return to its source. A database
+/// without endpoints is still being created or imported.
+fn add_scheduled_jobs(branch: &mut Value, conversion: &mut Conversion) -> Result<()> {
+    let id = &branch["id"];
+    let database = BranchId::deserialize(id).map_err(Error::corruption)?.get_database();
+    let writes = conversion.get_value("endpoints", &(database, "writes".to_owned()))?;
+    let is_enabled =
+        writes.is_none_or(|writes| writes.pointer("/transfer/pending/source").unwrap_or(&writes["branch"]) == id);
+    branch["scheduled_jobs"] = json!({"version": 1, "is_enabled": is_enabled});
+    Ok(())
+}
+
+/// A server does not start with a managed setting among its database's.
+fn remove_logging_collector(database: &mut Value, _: &mut Conversion) -> Result<()> {
+    if let Some(Value::Object(settings)) = database.get_mut("settings") {
+        settings.retain(|name, _| !name.eq_ignore_ascii_case("logging_collector"));
     }
     Ok(())
 }

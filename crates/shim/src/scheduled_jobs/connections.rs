@@ -1,12 +1,12 @@
 //! The connections that scheduled jobs open to their own server, through its Unix socket or TCP.
 
-use std::ffi::c_int;
+use std::ffi::{CStr, c_int};
 use std::net::SocketAddr;
 use std::os::fd::BorrowedFd;
 use std::sync::OnceLock;
 
 use branchline_compute_shared::ConnectionKey;
-use rustix::net::{SocketAddrAny, SocketAddrUnix, getpeername, getsockname};
+use rustix::net::{AddressFamily, SocketAddrAny, getpeername, getsockname};
 use rustix::process::getpid;
 
 use super::{PAUSE_REASON, admit_transaction, is_between_transactions, is_scheduled_job, sys, wait_while_paused};
@@ -28,10 +28,14 @@ fn convert_address(address: SocketAddrAny) -> Option<SocketAddr> {
 
 fn has_server_port(address: &SocketAddrAny) -> bool {
     let port = read_global!(PostPortNumber);
-    match SocketAddrUnix::try_from(address.clone()) {
-        Ok(address) => address.path_bytes().is_some_and(|path| path.ends_with(format!(".s.PGSQL.{port}").as_bytes())),
-        Err(_) => convert_address(address.clone()).is_some_and(|address| c_int::from(address.port()) == port),
+    if address.address_family() != AddressFamily::UNIX {
+        return convert_address(address.clone()).is_some_and(|address| c_int::from(address.port()) == port);
     }
+    // SAFETY: that many bytes are initialized.
+    let bytes = unsafe { std::slice::from_raw_parts(address.as_ptr().cast::<u8>(), address.addr_len() as usize) };
+    // rustix refuses a path with padding, which libpq passes.
+    let path = CStr::from_bytes_until_nul(&bytes[size_of::<libc::sa_family_t>()..]).map_or(bytes, CStr::to_bytes);
+    path.ends_with(format!(".s.PGSQL.{port}").as_bytes())
 }
 
 fn build_client_key(socket: BorrowedFd, destination: SocketAddrAny) -> Option<ConnectionKey> {
