@@ -952,3 +952,30 @@ def check_refused_import_keeps_earlier_copy(context):
         return
     import_names = [entry["name"] for entry in cluster.require_command("database", "list-imports")]
     assert_equal("imports after exit code 3", import_names, ["shop"])
+
+
+@define_case(timeout_seconds=150)
+def check_import_from_branch_with_closed_database_succeeds(context):
+    """Trigger: a database of the source branch allows no connections. Control: it allows them."""
+    cluster = context.start_cluster(*CLUSTER_FLAGS)
+    uri = cluster.create_database("shop")
+    run_query(uri, f"CREATE DATABASE seed ALLOW_CONNECTIONS {not context.should_inject_fault}")
+    rules_path = cluster.directory / "rules.conf"
+    rules_path.write_text("host all all all scram-sha-256\n")
+    flags = ("--from", uri, "--cutover", "--cache-size", "32MB", "--access-rules", rules_path)
+    result = cluster.run_command("database", "import", "copy", *flags)
+    assert_true(result.exit_code == 0, f"database import: {result}")
+
+
+@define_case(timeout_seconds=150)
+def check_imported_logging_collector_keeps_no_entry_from_log(context):
+    """Trigger: the source has logging_collector=on. Control: it is off."""
+    cluster = context.start_cluster(*CLUSTER_FLAGS)
+    source = start_source(context, logging_collector="on" if context.should_inject_fault else "off")
+    start_import(cluster, source.uri)
+    cluster.require_command("database", "cutover", "shop")
+    run_query(cluster.get_uri("shop"), "DO $$ BEGIN RAISE LOG 'audit entry %', 4700 + 11; END $$")
+    has_entry = wait_until(lambda: "audit entry 4711" in str(cluster.run_command("logs", "shop/main").value), 10)
+    assert_true(has_entry, "`branchline logs` lacks the entry")
+    result = cluster.run_command("database", "update", "shop", "--set", "logging_collector=on")
+    assert_true("managed by Branchline" in str(result.error), f"database update: {result}")

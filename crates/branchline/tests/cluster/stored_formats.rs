@@ -58,6 +58,10 @@ async fn check_fixture(release: &str) {
     }
     let reads = cluster.run_command(&["psql", "shop", "--endpoint", "reads", "--", "-XqAt", "-c", &query]).await;
     assert_eq!(reads.stdout.trim(), read_expected("child"));
+    let writes_branch = cluster.run_json(&["branch", "show", "shop"]).await["name"].clone();
+    for branch in cluster.run_json(&["branch", "list", "shop"]).await.as_array().unwrap() {
+        assert_eq!(branch["scheduled_jobs_paused"], branch["name"] != writes_branch, "{branch}");
+    }
     let has_warmed = async || cluster.read_metric(Role::ComputeAgent, "branchline_warmed_pages_total").await > 0.0;
     wait_until("a hot set is loaded", has_warmed).await;
 
