@@ -155,12 +155,13 @@ class Script:
 
     def add_cursor(self):
         self.begin_transaction()
-        self.is_blocking = not self.is_read_only
+        self.is_blocking = True
         self.add_query(f"DECLARE report CURSOR FOR {ROWS_QUERY}")
         self.add_query("FETCH 1 FROM report")
         self.add_observation()
         self.add_query("FETCH 1 FROM report")
         if self.generator.random() < 0.5:
+            self.is_blocking = False
             self.add_query("CLOSE report")
         self.is_blocking = True
         self.add_query(f"DECLARE report CURSOR FOR {ROWS_QUERY}")
@@ -169,11 +170,12 @@ class Script:
 
     def add_portal(self):
         self.begin_transaction()
-        self.is_blocking = not self.is_read_only
+        self.is_blocking = True
         self.add_step(encode_parse(ROWS_QUERY), b"1", is_unfinished=True)
         self.add_execution("", "rows", 1)
         self.add_observation()
         self.add_step(encode_execute("rows", 1) + SYNC, b"Z")
+        self.is_blocking = False
         self.add_step(encode_close("rows", b"P") + SYNC, b"Z")
         self.end_transaction()
 

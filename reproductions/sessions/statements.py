@@ -132,19 +132,6 @@ def check_prepared_show_moves_after_set_role(context):
 
 
 @define_case(timeout_seconds=90)
-def check_unnamed_statement_follows_batch_on_old_server(context):
-    """Trigger: after a swap, one batch fetches from a portal on the old server and replaces the unnamed statement."""
-    database = Database(context)
-    reader = open_wire_client(context, database.reads_uri)
-    reader.require_query("BEGIN", "DECLARE report CURSOR FOR SELECT generate_series(1, 9)")
-    swap_unless_refused(database)
-    reader.exchange_messages(encode_statement("SELECT 'first'") + SYNC)
-    reader.exchange_messages(encode_execute("report", 1) + encode_parse("SELECT 'second'") + SYNC)
-    responses = reader.exchange_messages(encode_bind() + encode_execute() + SYNC)
-    assert_true("D:first" not in responses, f"the replaced unnamed statement ran: responses={responses}")
-
-
-@define_case(timeout_seconds=90)
 def check_resent_batch_keeps_statement_that_later_batch_closes(context):
     """Trigger: reads moves during a pipeline that executes a statement, and closes it in the next batch.
 

@@ -71,6 +71,8 @@ pub struct Activity {
     client_class: u64,
     /// The signatures and microseconds of the latest units, newest first.
     history: VecDeque<(u32, u32)>,
+    /// On a read-only endpoint, the latest signatures whose units could not have outlasted a switch, newest first.
+    blocking_signatures: VecDeque<u32>,
     /// Of the open unit, or else of the last one.
     signature: u32,
     start_time: Instant,
@@ -100,6 +102,7 @@ impl Activity {
             shared_durations,
             client_class: hasher.finish(),
             history: VecDeque::new(),
+            blocking_signatures: VecDeque::new(),
             signature: 0,
             start_time: now,
             is_in_transaction: false,
@@ -205,10 +208,19 @@ impl Activity {
         self.classify_unit(self.signature)
     }
 
+    /// A swap would have to wait for the open unit although its endpoint is read-only, as it does for a cursor.
+    pub fn record_blocking_reader(&mut self) {
+        if !self.blocking_signatures.contains(&self.signature) {
+            self.blocking_signatures.truncate(HISTORY_LENGTH - 1);
+            self.blocking_signatures.push_front(self.signature);
+        }
+    }
+
     /// Predicts for how long a swap would have to wait for a new unit with `signature`.
     pub fn predict_blocking_time(&self, signature: u32) -> Duration {
         let duration = self.predict_duration(signature);
-        if self.is_on_read_only_endpoint { duration.min(MIN_READER_AGE) } else { duration }
+        let can_outlast_switch = self.is_on_read_only_endpoint && !self.blocking_signatures.contains(&signature);
+        if can_outlast_switch { duration.min(MIN_READER_AGE) } else { duration }
     }
 }
 

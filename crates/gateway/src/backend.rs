@@ -139,8 +139,6 @@ pub struct Backend {
     pub ready_position: u64,
     /// The prepared statements that refused requests have changed, which `state` does not show.
     pub changed_statements: BTreeSet<CString>,
-    /// It has announced that its open transaction uses a volatile function.
-    pub has_volatile_function: bool,
     /// Present if the backend can borrow its client's socket.
     pub lender: Option<Lender>,
 }
@@ -175,7 +173,6 @@ impl ChallengedBackend {
             partial_report: Vec::new(),
             ready_position: 0,
             changed_statements: BTreeSet::new(),
-            has_volatile_function: false,
             lender: None,
         };
         backend.peer.send_messages(&startup_packet).await?;

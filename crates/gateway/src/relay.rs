@@ -7,7 +7,6 @@ mod errors;
 mod replay;
 mod unnamed;
 
-use std::ffi::CString;
 use std::future::poll_fn;
 use std::io::ErrorKind;
 use std::task::{Context, Poll};
@@ -43,8 +42,6 @@ pub enum RelayExit {
     Failed(SqlError),
     /// The next response refuses a request for its route version, or because the server has been replaced.
     StaleRoute,
-    /// The session must choose the backend for the client's next batch.
-    UnroutedBatch,
     /// The client's socket can be lent to the backend.
     Lendable,
 }
@@ -62,8 +59,6 @@ pub enum RelayMode<'a> {
     RollBack,
     /// Like `Drain`, but it also stops between the requests of a restartable transaction.
     Leave,
-    /// Forwards the batch at `routed_position` to a backend that the connection has left, and stops after it.
-    RemoteCursor,
 }
 
 /// A batch that the gateway has ended, and that the client takes to be open.
@@ -93,10 +88,6 @@ pub struct Relay {
     pub is_mid_response: bool,
     /// The client has sent `Terminate`, and still gets the responses to its earlier requests.
     pub is_terminated: bool,
-    /// Set while the transaction has cursors on other backends. Only a batch at this position in the client's stream may start.
-    pub routed_position: Option<u64>,
-    /// The names of those cursors.
-    pub remote_cursors: Vec<CString>,
     /// The batches to forward before the client's socket is lent, or `None` if it must not be.
     pub batches_until_loan: Option<u32>,
     /// While a loan's transcript is replayed, the time of its current entry.
@@ -124,8 +115,6 @@ impl Relay {
             ended_batch: None,
             is_mid_response: false,
             is_terminated: false,
-            routed_position: None,
-            remote_cursors: Vec::new(),
             batches_until_loan: None,
             replayed_time: None,
             max_message_bytes,
@@ -162,13 +151,11 @@ impl Relay {
 
     fn must_stop(&self, backend: &Backend, mode: RelayMode<'_>) -> bool {
         let is_at_stop = match mode {
-            _ if self.routed_position.is_some() && self.tracker.is_idle() => true,
             RelayMode::Open => return false,
             RelayMode::Hold(hold) => hold.must_roll_back && !self.may_outlast_swap(backend),
             RelayMode::Drain { .. } => self.tracker.is_idle(),
             RelayMode::Leave if backend.state.has_restartable_transaction() => !self.tracker.has_pending_requests(),
             RelayMode::Leave => self.tracker.is_idle(),
-            RelayMode::RemoteCursor => self.routed_position < Some(self.tracker.get_answered_position()),
             RelayMode::RollBack => self.tracker.is_in_transaction() && !self.tracker.has_pending_requests(),
         };
         (is_at_stop || self.tracker.needs_sync()) && self.can_interrupt(backend)
@@ -284,13 +271,6 @@ impl Relay {
             if matches!(mode, RelayMode::RollBack) && self.tracker.is_between_batches() {
                 break;
             }
-            if self.routed_position.is_some_and(|position| position != self.client.get_accepted_position())
-                && self.tracker.is_between_batches()
-            {
-                let is_answered = !self.tracker.has_pending_requests() && self.restoration_batch_count == 0;
-                self.exit = (is_answered && self.client.is_forwarded()).then_some(RelayExit::UnroutedBatch);
-                break;
-            }
             let needs_unnamed_restoration = self.tracker.needs_unnamed_restoration(message);
             if needs_unnamed_restoration && (self.tracker.may_change_unnamed() || self.restoration_batch_count > 0) {
                 break;
@@ -363,7 +343,6 @@ impl Relay {
         while let Some(message) = backend.peer.peek_message()? {
             let size = message.size;
             if message.tag == REPORT_TAG && message.is_whole() {
-                backend.has_volatile_function |= message.body.is_empty();
                 backend.partial_report.extend(message.body);
                 backend.peer.remove_message(size);
                 continue;
@@ -414,10 +393,6 @@ impl Relay {
     /// The state is published before the transaction's end, so a swap that sees the end reports the final state.
     fn complete_batch(&mut self, backend: &mut Backend, handle: &SessionHandle, mode: RelayMode<'_>) -> SqlResult<()> {
         let affects_swaps = backend.apply_report()?;
-        backend.has_volatile_function &= self.tracker.is_in_transaction();
-        if matches!(mode, RelayMode::RemoteCursor) {
-            return Ok(());
-        }
         if affects_swaps {
             handle.publish_state(&backend.state);
         }
@@ -435,6 +410,8 @@ impl Relay {
             if is_watched {
                 handle.progress_changed.notify_waiters();
             }
+        } else if backend.target.is_read_only() && backend.state.open_transaction.is_none() {
+            handle.activity.lock().record_blocking_reader();
         }
         Ok(())
     }

@@ -22,11 +22,8 @@ impl Backend {
         // With the comment, a reader continues also if its endpoint has left the branch meanwhile.
         requests.put_query(if self.target.is_read_only() { b"/* branchline session state */ BEGIN" } else { b"BEGIN" });
         requests.may_open_transaction = true;
-        let changes = vec![
-            StateChange::OpenTransaction(state.open_transaction.clone()),
-            StateChange::RemoteCursors([&state.remote_cursors[..], &transaction.cursors].concat()),
-        ];
-        let mut requests = self.append_changes(requests, changes, false);
+        let changes = vec![StateChange::OpenTransaction(state.open_transaction.clone())];
+        let mut requests = self.append_changes(requests, changes.clone(), false);
         if transaction.savepoints.is_empty() {
             return requests;
         }
@@ -34,7 +31,7 @@ impl Backend {
         let format_command = |name: &String| format!("SAVEPOINT \"{}\";", name.replace('"', "\"\""));
         requests.put_query(transaction.savepoints.iter().map(format_command).collect::<String>().as_bytes());
         // Only now can the backend give each lock to its savepoint.
-        self.append_changes(requests, vec![StateChange::OpenTransaction(state.open_transaction.clone())], false)
+        self.append_changes(requests, changes, false)
     }
 
     /// Ends a restoration with [`StateChange::TransferredLocks`], which leaves only the transaction's own locks.

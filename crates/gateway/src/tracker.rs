@@ -61,14 +61,11 @@ pub struct RequestTracker {
     has_dropped_sync: bool,
     /// The status of the last `ReadyForQuery` was not idle.
     is_in_transaction: bool,
-    is_in_failed_transaction: bool,
     /// The oldest pending batch has a response that only its execution can give.
     has_executed: bool,
     /// The end of the last answered batch in the client's stream.
     answered_position: u64,
     pub unnamed_statement: UnnamedStatement,
-    /// The last command tag that was `COMMIT` or `ROLLBACK`.
-    pub transaction_end_tag: Option<&'static str>,
     /// The oldest pending batch has replaced `unnamed_statement`.
     has_replaced_unnamed: bool,
     /// The bodies of the pending `Parse` messages of the unnamed statement.
@@ -176,10 +173,6 @@ impl RequestTracker {
         self.is_in_transaction
     }
 
-    pub fn is_in_failed_transaction(&self) -> bool {
-        self.is_in_failed_transaction
-    }
-
     /// Tells whether the next response is for the first statement of a batch that began inside a transaction.
     pub fn is_continuing_transaction(&self) -> bool {
         self.is_in_transaction && !self.has_executed
@@ -226,8 +219,7 @@ impl RequestTracker {
     pub fn record_internal_batch(&mut self, position: u64, is_in_transaction: bool) {
         assert!(self.pending.is_empty(), "requests {:?} are pending", self.pending);
         self.answered_position = position;
-        // The gateway leaves a transaction open only after it has failed.
-        (self.is_in_transaction, self.is_in_failed_transaction) = (is_in_transaction, is_in_transaction);
+        self.is_in_transaction = is_in_transaction;
         (self.is_batch_open, self.is_skipping_to_sync) = (false, false);
         (self.has_executed, self.has_suspended_portal) = (false, false);
         self.has_replaced_unnamed = false;
@@ -307,16 +299,11 @@ impl RequestTracker {
             COMMAND_COMPLETE | EMPTY_QUERY | PORTAL_SUSPENDED => {
                 (self.has_executed, self.has_dropped_sync, self.is_copying_out) = (true, false, false);
                 self.complete_extended();
-                match message.body {
-                    b"COMMIT\0" => self.transaction_end_tag = Some("COMMIT"),
-                    b"ROLLBACK\0" => self.transaction_end_tag = Some("ROLLBACK"),
-                    _ => {}
-                }
                 self.has_suspended_portal = message.tag == PORTAL_SUSPENDED && self.pending.is_empty();
             }
             READY_FOR_QUERY => {
                 self.complete_batch();
-                (self.is_in_transaction, self.is_in_failed_transaction) = (message.body != b"I", message.body == b"E");
+                self.is_in_transaction = message.body != b"I";
                 (self.has_executed, self.has_replaced_unnamed) = (false, false);
             }
             ERROR => self.record_error(),

@@ -32,8 +32,7 @@ pub use ticket::Ticket;
 
 /// The bodies of the messages with this tag that precede a `ReadyForQuery` form one encoded `Vec<StateChange>`.
 ///
-/// During a request, an empty one says that a transaction on a read-only endpoint has used a volatile function that is not
-/// built in. After the end of a listener's input, it says that every notification has been sent.
+/// After the end of a listener's input, an empty one says that every notification has been sent.
 pub const REPORT_TAG: u8 = b'~';
 pub const MAX_REPORT_MESSAGE_BYTES: usize = 32 << 10;
 /// The startup parameter for [`SessionKey::derive_report_token`], or for a [`Ticket`].

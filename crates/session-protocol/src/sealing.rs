@@ -124,7 +124,6 @@ impl StateChange {
             | Self::Channels(_)
             | Self::BlockingReason(_)
             | Self::OpenTransaction(None | Some(OpenTransaction::FixedSnapshot | OpenTransaction::Failed))
-            | Self::RemoteCursors(_)
             | Self::TransferredLocks { .. } => self,
             // The backend compares it with what its agent knows.
             Self::RouteVersion(_) | Self::BranchDeparture => self,

@@ -73,7 +73,7 @@ pub enum OpenTransaction {
     FixedSnapshot,
     /// It is on a read-only endpoint, and can only roll back.
     Failed,
-    /// Its next statement takes a new snapshot, so a new transaction on another server can continue it.
+    /// It has no cursor, and its next statement takes a new snapshot. So a new transaction on another server can continue it.
     Restartable(RestartableTransaction),
 }
 
@@ -113,8 +113,6 @@ pub struct RestartableTransaction {
     pub settings: Vec<UncommittedSetting>,
     /// The names are ASCII, and the outermost is first.
     pub savepoints: Vec<String>,
-    /// The names of its portals. These cannot move, so the backend must stay open for them.
-    pub cursors: Vec<CString>,
 }
 
 /// Why a connection cannot move.
@@ -180,7 +178,6 @@ pub enum StateChange {
     Channels(Vec<CString>),
     BlockingReason(Option<BlockingReason>),
     OpenTransaction(Option<OpenTransaction>),
-    RemoteCursors(Vec<CString>),
     /// Only in a restoration. The backend holds `locks` until the next such change, for a statement that still runs on
     /// the previous server. With `is_awaited`, the server has been delaying DDL for this connection.
     TransferredLocks {
@@ -213,8 +210,6 @@ pub struct SessionState {
     pub blocking_reason: Option<BlockingReason>,
     /// `None` also for a transaction that a swap must wait for.
     pub open_transaction: Option<OpenTransaction>,
-    /// The names of the cursors that the open transaction has left on replaced servers.
-    pub remote_cursors: Vec<CString>,
     /// Empty, or an encoded [`CacheProfile`](crate::CacheProfile). Only spare backends receive it.
     pub cache_profile: Arc<[u8]>,
 }
@@ -235,11 +230,6 @@ impl SessionState {
         self.get_restartable_transaction().is_some()
     }
 
-    /// Returns the cursors of a restartable transaction.
-    pub fn get_cursors(&self) -> &[CString] {
-        self.get_restartable_transaction().map_or(&[], |transaction| &transaction.cursors)
-    }
-
     /// Tells whether applying `change` would have no effect.
     pub fn contains_change(&self, change: &StateChange) -> bool {
         match change {
@@ -253,7 +243,6 @@ impl SessionState {
             StateChange::CacheProfile(profile) => self.cache_profile == *profile,
             StateChange::BlockingReason(reason) => self.blocking_reason == *reason,
             StateChange::OpenTransaction(transaction) => self.open_transaction == *transaction,
-            StateChange::RemoteCursors(names) => self.remote_cursors == *names,
             StateChange::TransferredLocks { .. } | StateChange::RouteVersion(_) | StateChange::BranchDeparture => false,
         }
     }
@@ -273,7 +262,6 @@ impl SessionState {
             StateChange::CacheProfile(profile) => self.cache_profile = profile,
             StateChange::BlockingReason(reason) => self.blocking_reason = reason,
             StateChange::OpenTransaction(transaction) => self.open_transaction = transaction,
-            StateChange::RemoteCursors(names) => self.remote_cursors = names,
             StateChange::TransferredLocks { .. } | StateChange::RouteVersion(_) | StateChange::BranchDeparture => {}
         }
     }

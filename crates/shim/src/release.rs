@@ -173,7 +173,7 @@ pub fn take_refusal() -> bool {
 pub unsafe fn needs_no_new_snapshot(statement: *mut sys::Node) -> bool {
     // SAFETY: a command's name is static.
     let command = unsafe { borrow_text(sys::GetCommandTagName(sys::CreateCommandTag(statement))) };
-    // A later request is for a transaction that has moved, and whose other backend would not have these changes.
+    // A later request runs on the new server, because these changes could keep the transaction from moving there.
     let changes_only_session = matches!(command, b"DEALLOCATE" | b"RESET" | b"SAVEPOINT" | b"SET" | b"SHOW");
     matches!(command, b"COMMIT" | b"FETCH" | b"MOVE" | b"PREPARE TRANSACTION" | b"RELEASE" | b"ROLLBACK")
         || command.starts_with(b"CLOSE")

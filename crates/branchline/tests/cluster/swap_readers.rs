@@ -1,11 +1,11 @@
-//! Transactions that have only read do not block a swap, and continue with their locks, settings and cursors.
+//! Transactions that have only read continue after a swap with their locks and settings, on one backend at a time.
 
 use std::sync::atomic::{AtomicBool, AtomicI64, Ordering};
 
 use futures::future::join_all;
 use serde_json::json;
 use tokio_postgres::error::SqlState;
-use tokio_postgres::{Client, SimpleQueryMessage};
+use tokio_postgres::{Client, IsolationLevel, SimpleQueryMessage};
 
 use crate::harness::*;
 
@@ -170,13 +170,36 @@ async fn request_that_the_old_server_reads_after_its_release_is_sent_again() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn cursors_keep_their_snapshots_beside_statements_that_see_new_commits() {
+async fn swap_waits_for_each_cursor_of_a_read_committed_transaction() {
+    let cluster = start_cluster().await;
+    let mut client = connect_to_endpoint(&cluster, "reads").await;
+    let transaction = client.transaction().await.unwrap();
+    let report = transaction.client();
+    let portal = transaction.bind("SELECT id FROM items", &[]).await.unwrap();
+    assert_eq!(transaction.query_portal(&portal, 1).await.unwrap()[0].get::<_, i32>(0), 1);
+    cluster.expect_failure(3, &["swap", "shop", "--timeout=3s"]).await;
+    cluster.run_sql("shop", "INSERT INTO items VALUES (0)").await;
+    assert_eq!(transaction.query_portal(&portal, 0).await.unwrap().len(), 9);
+    drop(portal);
+
+    query_text(report, "DECLARE ids CURSOR FOR TABLE items").await;
+    cluster.expect_failure(3, &["swap", "shop", "--timeout=3s"]).await;
+    cluster.run_sql("shop", "INSERT INTO items VALUES (0)").await;
+    assert_eq!(query_text(report, &format!("FETCH ids; {COUNT_QUERY}; CLOSE ids")).await, "1 12");
+
+    swap_while_truncating(&cluster).await;
+    cluster.run_sql("shop", "INSERT INTO items VALUES (0)").await;
+    assert_eq!(query_text(report, COUNT_QUERY).await, "13");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn repeatable_read_transaction_keeps_its_cursors_on_the_old_server() {
     let cluster = start_cluster().await;
     let function = "CREATE FUNCTION count_items() RETURNS int STABLE LANGUAGE plpgsql
         AS 'BEGIN RETURN (SELECT count(*) FROM items); END'";
     cluster.run_sql("shop", function).await;
     let mut client = connect_to_endpoint(&cluster, "reads").await;
-    let transaction = client.transaction().await.unwrap();
+    let transaction = client.build_transaction().isolation_level(IsolationLevel::RepeatableRead).start().await.unwrap();
     let portal = transaction.bind("SELECT id FROM items", &[]).await.unwrap();
     let report = transaction.client();
     for (index, name) in ["first", "\"Second\""].into_iter().enumerate() {
@@ -186,19 +209,19 @@ async fn cursors_keep_their_snapshots_beside_statements_that_see_new_commits() {
         )
         .await;
         assert_eq!(transaction.query_portal(&portal, 1).await.unwrap()[0].get::<_, i32>(0), index as i32 + 1);
-        swap_while_truncating(&cluster).await;
-        cluster.run_sql("shop", "INSERT INTO items VALUES (0)").await;
+        swap_server(&cluster).await;
+        cluster.run_sql("shop", &format!("INSERT INTO items VALUES (0); CREATE TABLE {name} ()")).await;
     }
     // This outlasts a replaced server that has no reader.
-    assert_eq!(query_text(report, "SELECT count(*) FROM items, pg_sleep(5)").await, "12");
+    assert_eq!(query_text(report, "SELECT count(*) FROM items, pg_sleep(5)").await, "10");
     assert_eq!(query_text(report, "FETCH 2 FROM first").await, "110 210");
-    assert_eq!(query_text(report, "FETCH 2 FROM \"Second\"").await, "111 211");
+    assert_eq!(query_text(report, "FETCH 2 FROM \"Second\"").await, "110 210");
     let fetch = report.prepare("FETCH first").await.unwrap();
     assert_eq!(report.query_one(&fetch, &[]).await.unwrap().get::<_, i32>(0), 310);
     assert_eq!(transaction.query_portal(&portal, 0).await.unwrap().len(), 8);
     query_text(report, "CLOSE first").await;
     query_text(report, "DECLARE first CURSOR FOR SELECT count_items()").await;
-    assert_eq!(report.query_one(&fetch, &[]).await.unwrap().get::<_, i32>(0), 12);
+    assert_eq!(report.query_one(&fetch, &[]).await.unwrap().get::<_, i32>(0), 10);
     assert_error(report, "FETCH ALL FROM \"Second\"", SqlState::DIVISION_BY_ZERO).await;
     assert_error(report, COUNT_QUERY, SqlState::IN_FAILED_SQL_TRANSACTION).await;
     swap_server(&cluster).await;
@@ -207,13 +230,56 @@ async fn cursors_keep_their_snapshots_beside_statements_that_see_new_commits() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn replaced_server_refuses_a_new_snapshot_behind_a_fetch() {
+async fn cursor_that_a_function_opens_after_the_switch_keeps_its_transaction_on_the_old_server() {
     let cluster = start_cluster().await;
+    let function = "CREATE FUNCTION open_items(result refcursor) RETURNS refcursor STABLE LANGUAGE plpgsql
+        AS 'BEGIN PERFORM pg_sleep(5); OPEN result FOR TABLE items; RETURN result; END'";
+    cluster.run_sql("shop", function).await;
     let report = connect_to_endpoint(&cluster, "reads").await;
-    query_text(&report, "BEGIN; DECLARE ids CURSOR FOR TABLE items").await;
-    swap_server(&cluster).await;
-    assert_error(&report, &format!("FETCH ids; {COUNT_QUERY}"), SqlState::T_R_SERIALIZATION_FAILURE).await;
-    assert_eq!(query_text(&report, &format!("ROLLBACK; {COUNT_QUERY}")).await, "10");
+    for must_close_cursor in [true, false] {
+        let pid = query_text(&report, "BEGIN; SELECT pg_backend_pid()").await.parse().unwrap();
+        let swap = async {
+            stop_sleeping_backend(&cluster, pid).await;
+            swap_server(&cluster).await;
+            cluster.run_sql("shop", "INSERT INTO items VALUES (0)").await;
+            signal_process_tree(pid, Signal::CONT);
+        };
+        tokio::join!(query_text(&report, "SELECT open_items('ids')"), swap);
+        assert_eq!(query_text(&report, "FETCH 2 FROM ids").await, "1 2");
+        if must_close_cursor {
+            assert_eq!(query_text(&report, "FETCH ALL FROM ids; CLOSE ids").await, "3 4 5 6 7 8 9 10");
+            assert_eq!(query_text(&report, &format!("{COUNT_QUERY}; COMMIT")).await, "11");
+        } else {
+            assert_error(&report, &format!("FETCH ids; {COUNT_QUERY}"), SqlState::T_R_SERIALIZATION_FAILURE).await;
+            query_text(&report, "ROLLBACK").await;
+        }
+    }
+    assert_eq!(query_text(&report, COUNT_QUERY).await, "12");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn swaps_succeed_beside_overlapping_cursors() {
+    let cluster = start_cluster().await;
+    let is_done = AtomicBool::new(false);
+    let run_reports = async |_| {
+        let report = connect_to_endpoint(&cluster, "reads").await;
+        while !is_done.load(Ordering::Relaxed) {
+            query_text(&report, "BEGIN").await;
+            query_text(&report, "DECLARE ids CURSOR FOR TABLE items").await;
+            for expected_id in 1..=10 {
+                assert_eq!(query_text(&report, "FETCH ids").await, expected_id.to_string());
+                assert_eq!(query_text(&report, "SELECT count(*) FROM items, pg_sleep(random() / 20)").await, "10");
+            }
+            query_text(&report, "COMMIT").await;
+        }
+    };
+    let swap = async {
+        for _ in 0..3 {
+            swap_server(&cluster).await;
+        }
+        is_done.store(true, Ordering::Relaxed);
+    };
+    tokio::join!(join_all((0..4).map(run_reports)), swap);
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -319,24 +385,21 @@ async fn busy_reports_read_no_stale_row_across_swaps() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn moved_transaction_keeps_the_rules_of_rollbacks_cursors_and_read_only_mode() {
+async fn moved_transaction_keeps_the_rules_of_rollbacks_and_read_only_mode() {
     let cluster = start_cluster().await;
-    let declare = "BEGIN; SET work_mem = '9MB'; SET LOCAL lock_timeout = '7min'; DECLARE ids CURSOR FOR TABLE items";
+    let begin = "BEGIN; SET work_mem = '9MB'; SET LOCAL lock_timeout = '7min'; TABLE items";
     let read_settings = "SELECT concat_ws(' ', current_setting('work_mem'), current_setting('lock_timeout'))";
     let cases = [
-        ("CLOSE ids; ROLLBACK", read_settings, Ok("5MB 0")),
-        ("CLOSE ids; COMMIT", read_settings, Ok("9MB 0")),
-        ("CLOSE ids; COMMIT AND CHAIN", "SAVEPOINT step; SHOW work_mem; SHOW lock_timeout", Ok("9MB 0")),
-        ("CLOSE ids; ROLLBACK AND CHAIN", "SAVEPOINT step; SHOW work_mem", Ok("5MB")),
-        ("SELECT 1", "FETCH ids", Ok("1")),
-        ("CLOSE ALL", "FETCH ids", Err(SqlState::INVALID_CURSOR_NAME)),
-        ("SELECT set_config('timezone', 'Asia/Tokyo', true)", "FETCH ids", Err(SqlState::INVALID_CURSOR_NAME)),
+        ("ROLLBACK", read_settings, "5MB 0"),
+        ("COMMIT", read_settings, "9MB 0"),
+        ("COMMIT AND CHAIN", "SAVEPOINT step; SHOW work_mem; SHOW lock_timeout", "9MB 0"),
+        ("ROLLBACK AND CHAIN", "SAVEPOINT step; SHOW work_mem", "5MB"),
     ];
     let mut reports = Vec::new();
     for _ in &cases {
         let report = connect_to_endpoint(&cluster, "reads").await;
         query_text(&report, "SET work_mem = '5MB'").await;
-        query_text(&report, declare).await;
+        query_text(&report, begin).await;
         reports.push(report);
     }
     let reader = connect_to_endpoint(&cluster, "writes").await;
@@ -346,10 +409,7 @@ async fn moved_transaction_keeps_the_rules_of_rollbacks_cursors_and_read_only_mo
     drop(reader);
     for (report, (first_sql, second_sql, expected)) in reports.into_iter().zip(cases) {
         query_text(&report, first_sql).await;
-        match expected {
-            Ok(text) => assert_eq!(query_text(&report, second_sql).await, text, "{first_sql}"),
-            Err(code) => assert_error(&report, second_sql, code).await,
-        }
+        assert_eq!(query_text(&report, second_sql).await, expected, "{first_sql}");
     }
 
     for (endpoint, sql) in [("reads", "DECLARE ids CURSOR FOR TABLE items"), ("writes", "SET TRANSACTION READ ONLY")] {

@@ -34,7 +34,6 @@ impl Relay {
             RelayMode::Open => true,
             RelayMode::Hold(_) if activity.has_transient_state(now) => true,
             RelayMode::Hold(hold) => hold.admit_unit(&mut activity, signature, &mut self.permit, context),
-            RelayMode::RemoteCursor => return true,
             RelayMode::Drain { .. } => is_continuation,
             RelayMode::RollBack | RelayMode::Leave => false,
         };
@@ -76,7 +75,7 @@ impl Relay {
             Some(OpenTransaction::Restartable(transaction)) if !self.tracker.has_pending_requests() => {
                 Some(Continuation {
                     min_age: Duration::ZERO,
-                    needs_old_server: !transaction.cursors.is_empty() || !self.is_flushed(backend),
+                    needs_old_server: !self.is_flushed(backend),
                     needs_lock_transfer: !transaction.locks.is_empty(),
                 })
             }
@@ -91,45 +90,33 @@ impl Relay {
             None if self.tracker.is_in_transaction() => None,
             // The statement may rely on that state, such as an advisory lock, which the new server would not have.
             _ if backend.state.blocking_reason.is_some() => None,
-            _ if self.may_open_unmovable_cursor(backend) => None,
+            _ if self.may_leave_cursor() => None,
             _ if is_read_only && (self.tracker.is_between_batches() || self.tracker.has_suspended_portal()) => {
-                let can_resend = backend.state.get_cursors().is_empty() && !self.may_have_several_statements();
-                let min_age = if can_resend { MIN_READER_AGE } else { MIN_LONG_READER_AGE };
+                let min_age = if self.may_have_several_statements() { MIN_LONG_READER_AGE } else { MIN_READER_AGE };
                 Some(Continuation { min_age, needs_old_server: true, needs_lock_transfer: true })
             }
             _ => None,
         }
     }
 
-    /// Tells whether the pending requests seem to leave a cursor beside a savepoint or a volatile function, or one
-    /// `WITH HOLD`. After a wrong `false` the transaction fails with an error.
-    fn may_open_unmovable_cursor(&self, backend: &Backend) -> bool {
+    /// Predicts whether the pending requests leave a cursor, for which a swap must wait. The backend states that only with
+    /// its answer. After a wrong `false` the whole transaction stays on the old server, which refuses new snapshots.
+    fn may_leave_cursor(&self) -> bool {
         let mut requests = self.client.get_retained_bytes(self.tracker.get_answered_position()).unwrap_or_default();
-        let mut has_savepoint =
-            backend.state.get_restartable_transaction().is_some_and(|transaction| !transaction.savepoints.is_empty());
-        let mut has_cursor = !backend.state.get_cursors().is_empty();
+        let has_keyword =
+            |keyword: &[u8]| requests.windows(keyword.len()).any(|text| text.eq_ignore_ascii_case(keyword));
+        if has_keyword(b"declare") && has_keyword(b"cursor") {
+            return true;
+        }
+        let mut has_portal = self.tracker.has_suspended_portal();
         while let Ok(Some(message)) = split_message(requests) {
-            let text = match message.tag {
-                request::QUERY => message.body,
-                request::PARSE => message.body.split(|&byte| byte == 0).nth(1).unwrap_or_default(),
-                _ => &[],
-            };
-            for statement in text.split(|&byte| byte == b';') {
-                let mut words = statement.split(u8::is_ascii_whitespace).filter(|word| !word.is_empty());
-                let command = words.next().unwrap_or_default();
-                has_savepoint |= command.eq_ignore_ascii_case(b"savepoint");
-                if command.eq_ignore_ascii_case(b"declare") {
-                    has_cursor = true;
-                    if words.any(|word| word.eq_ignore_ascii_case(b"hold")) {
-                        return true;
-                    }
-                }
-            }
-            // The last field is the row limit.
-            has_cursor |= message.tag == request::EXECUTE && !message.body.ends_with(&[0; 4]);
+            // `Bind` starts with the portal's name, and `Execute` ends with the row limit.
+            has_portal |= matches!((message.tag, message.body), (request::BIND, [1..=255, ..]))
+                || (message.tag == request::EXECUTE && !message.body.ends_with(&[0; 4]));
             requests = requests.get(message.size..).unwrap_or_default();
         }
-        has_cursor && (has_savepoint || backend.has_volatile_function)
+        // Outside a transaction block, a portal ends with its batch.
+        has_portal && (self.tracker.is_in_transaction() || self.may_have_several_statements())
     }
 
     /// Returns false only if the pending requests execute at most one statement.

@@ -1,7 +1,6 @@
 //! Decides what a backend's error means for the pending requests. Only an [`ErrorMark`] or the severity counts as the
 //! server's statement, because SQL can raise any SQLSTATE.
 
-use std::ffi::CString;
 use std::fmt::Display;
 
 use branchline_session_protocol::{ErrorMark, encode_forced_rollback_error};
@@ -56,19 +55,8 @@ impl Relay {
             None if self.is_cancelling && has_code(sqlstate::QUERY_CANCELED) => {
                 RelayExit::ReplacedError(build_cancellation_error(false))
             }
-            None if has_code(sqlstate::OBJECT_NOT_IN_PREREQUISITE_STATE) && self.names_remote_cursor(&error) => {
-                let message =
-                    format!("{error} on the new server, where only FETCH, MOVE and CLOSE by themselves reach it");
-                RelayExit::ReplacedError(SqlError::new("ERROR", sqlstate::SERIALIZATION_FAILURE, message))
-            }
             None => return None,
         })
-    }
-
-    /// The first statement inside a transaction block cannot have committed.
-    fn names_remote_cursor(&self, error: &SqlError) -> bool {
-        let is_named = |name: &CString| error.to_string().contains(&format!("\"{}\"", name.to_string_lossy()));
-        self.tracker.is_continuing_transaction() && self.remote_cursors.iter().any(is_named)
     }
 
     /// The oldest pending batch has executed nothing.
@@ -90,7 +78,7 @@ impl Relay {
     /// Tells whether the pending requests have had no effect, and a restarted transaction can run them instead.
     fn can_restart_pending(&self, backend: &Backend) -> bool {
         backend.target.is_read_only()
-            && backend.state.get_restartable_transaction().is_some_and(|transaction| transaction.cursors.is_empty())
+            && backend.state.has_restartable_transaction()
             && self.tracker.is_continuing_transaction()
             && self.tracker.is_between_batches()
     }

@@ -17,7 +17,7 @@ impl Relay {
             && self.tracker.get_answered_position() == self.client.get_accepted_position()
             && self.can_interrupt(backend)
             && !(self.client.has_unaccepted_bytes() || backend.peer.has_unaccepted_bytes())
-            && !(self.is_interrupted() || self.routed_position.is_some() || self.tracker.may_answer_dropped_sync())
+            && !(self.is_interrupted() || self.tracker.may_answer_dropped_sync())
             && !(self.tracker.unnamed_statement.is_absent || self.is_input_closed)
             // A notification that is on its way to the gateway would reach the client after later responses.
             && !backend.state.is_listening()

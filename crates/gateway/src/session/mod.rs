@@ -1,7 +1,6 @@
 //! The life of an authenticated connection: it forwards, and between transactions it follows its route and its
 //! branch's swap.
 
-mod cursors;
 mod interrupting;
 mod lending;
 mod moving;
@@ -14,7 +13,6 @@ use std::time::Duration;
 use branchline_session_protocol::{BlockingReason, SessionState};
 use tokio::time::{Instant, sleep, timeout_at};
 
-use self::cursors::CursorBackend;
 use self::interrupting::CANCEL_INTERVAL;
 use self::spare::{SpareBackend, Succession};
 use crate::Gateway;
@@ -37,8 +35,6 @@ pub struct Session<'a> {
     relay: &'a mut Relay,
     spare: Option<SpareBackend>,
     succession: Succession,
-    /// The oldest is first.
-    cursor_backends: Vec<CursorBackend>,
     /// The last departure, until the new backend has answered its pipelined restoration.
     unconfirmed_departure: Option<Departure>,
     /// The answered `Parse` and `Close` messages of named statements that a lost backend has not reported.
@@ -90,7 +86,6 @@ impl<'a> Session<'a> {
             relay,
             spare: None,
             succession: Succession::default(),
-            cursor_backends: Vec::new(),
             unconfirmed_departure: None,
             unreported_requests: Messages::default(),
             replaced_deadline: None,
@@ -196,9 +191,6 @@ impl<'a> Session<'a> {
                 continue;
             }
             let is_idle = self.relay.is_idle(&backend);
-            if is_idle {
-                self.retain_cursors(&[]);
-            }
             if must_end && (is_idle || self.handle.is_replication) {
                 return Err(build_eviction_error());
             }
@@ -263,11 +255,6 @@ impl<'a> Session<'a> {
                     return Ok(Some(Departure { state, ..Departure::from_lost_backend(backend, None) }));
                 }
                 RelayExit::StaleRoute => self.take_back_requests(&mut backend).await?,
-                RelayExit::UnroutedBatch => {
-                    if self.route_batch(&mut backend).await?.is_break() {
-                        return Ok(None);
-                    }
-                }
                 RelayExit::BackendClosed(error) => return self.leave_closed_backend(backend, error).map(Some),
             }
         }
@@ -302,7 +289,6 @@ impl<'a> Session<'a> {
         let tracker = &self.relay.tracker;
         let can_restart = backend.state.has_restartable_transaction()
             && !tracker.has_pending_requests()
-            && backend.state.get_cursors().is_empty()
             && self.handle.activity.lock().continuation.is_some();
         if (tracker.is_idle() || can_restart) && self.relay.is_flushed(&backend) && is_server_ending {
             return Ok(Departure::from_lost_backend(backend, error));

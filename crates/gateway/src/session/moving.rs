@@ -221,9 +221,6 @@ impl Session<'_> {
             }
             self.relay.client.send_messages(&previous.undelivered).await?;
         }
-        if let Some(previous) = departure.backend.take_if(|previous| !previous.state.get_cursors().is_empty()) {
-            self.keep_cursor_backend(previous).await?;
-        }
         if let Some(previous) =
             departure.backend.take().filter(|previous| previous.target.branch == backend.target.branch)
         {

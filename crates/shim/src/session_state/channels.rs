@@ -59,7 +59,7 @@ pub fn finish_notifications(socket: c_int) {
     unsafe {
         if HAS_REPORTED_CHANNELS.swap(false, Relaxed) && !sys::IsTransactionBlock() && !IsTransactionState() {
             sys::ProcessNotifyInterrupt(false);
-            output::send_empty_report(true);
+            output::send_empty_report();
             // OpenSSL would send an alert next, and a peer that reads both at once reports only that.
             libc::shutdown(socket, libc::SHUT_WR);
             // PostgreSQL would repeat the read after `EAGAIN`.

@@ -42,7 +42,6 @@ declare_postgres_interface! {
         DATABASEOID: c_int = 21;
         BACKSLASH_QUOTE_ON: c_int = 1;
         BTEqualStrategyNumber: StrategyNumber = 3;
-        CMDTAG_SELECT: CommandTag = 179;
         CMDTAG_UNKNOWN: CommandTag = 0;
         CURSOR_OPT_HOLD: c_int = 32;
         CURSOR_OPT_PARALLEL_OK: c_int = 2048;
@@ -77,7 +76,6 @@ declare_postgres_interface! {
         HASH_ELEM: c_int = 8;
         HASH_ENTER: HASHACTION = 1;
         HASH_REMOVE: HASHACTION = 2;
-        IDLE_IN_TRANSACTION_SESSION_TIMEOUT: TimeoutId = 7;
         LANGOID: c_int = 36;
         LOCKACQUIRE_NOT_AVAIL: LockAcquireResult = 0;
         LOCKACQUIRE_OK: LockAcquireResult = 1;
@@ -126,9 +124,7 @@ declare_postgres_interface! {
         LOCK_COUNT_OFFSET = 40 => "offsetof(LOCALLOCK, nLocks)";
         LOCK_OWNERS_OFFSET = 56 => "offsetof(LOCALLOCK, lockOwners) + offsetof(LOCALLOCKOWNER, owner)";
         PORTAL_AT_END_OFFSET = 193 => "offsetof(PortalData, atEnd)";
-        PORTAL_NAME_OFFSET = 0 => "offsetof(PortalData, name)";
         PORTAL_OPTIONS_OFFSET = 124 => "offsetof(PortalData, cursorOptions)";
-        PORTAL_TEXT_OFFSET = 56 => "offsetof(PortalData, sourceText)";
         PROTOCOL_METHODS_SIZE = 48 => "sizeof(PQcommMethods)";
         QUERY_SNAPSHOT_OFFSET = 24 => "offsetof(QueryDesc, snapshot)";
         SNAPSHOT_REGISTRATION_COUNT_OFFSET = 68 => "offsetof(SnapshotData, regd_count)";
@@ -237,7 +233,6 @@ declare_postgres_interface! {
         );
         fn ConditionalLockRelationOid(relation: Oid, mode: c_int) -> bool;
         fn CreateCachedPlan(statement: *mut RawStmt, query: *const c_char, tag: CommandTag) -> *mut CachedPlanSource;
-        fn CreatePortal(name: *const c_char, may_replace: bool, is_silent: bool) -> *mut PortalData;
         fn CreateStandaloneExprContext() -> *mut ExprContext;
         fn CreateTemplateTupleDesc(column_count: c_int) -> *mut TupleDescData;
         fn DropPreparedStatement(name: *const c_char, must_exist: bool);
@@ -245,7 +240,6 @@ declare_postgres_interface! {
         fn GetCurrentRoleId() -> Oid;
         fn GetCurrentTimestamp() -> TimestampTz;
         fn GetCurrentTransactionNestLevel() -> c_int;
-        fn GetPortalByName(name: *const c_char) -> *mut PortalData;
         fn GetSessionUserId() -> Oid;
         fn GetSysCacheOid(cache: c_int, column: AttrNumber, key1: Datum, key2: Datum, key3: Datum, key4: Datum) -> Oid;
         fn GetTempNamespaceState(schema: *mut Oid, toast_schema: *mut Oid);
@@ -257,11 +251,6 @@ declare_postgres_interface! {
         fn NewGUCNestLevel() -> c_int;
         fn AtEOXact_GUC(is_commit: bool, level: c_int);
         fn typeStringToTypeName(text: *const c_char, error_context: *mut Node) -> *mut TypeName;
-        fn PortalDefineQuery(
-            portal: *mut PortalData, statement_name: *const c_char, text: *const c_char, tag: CommandTag,
-            statements: *mut List, plan: *mut CachedPlan
-        );
-        fn PortalDrop(portal: *mut PortalData, is_commit: bool);
         fn ProcArraySetReplicationSlotXmin(xmin: TransactionId, catalog_xmin: TransactionId, is_locked: bool);
         fn ProcessInterrupts();
         fn ProcessNotifyInterrupt(must_flush: bool);

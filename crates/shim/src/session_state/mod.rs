@@ -119,7 +119,7 @@ fn collect_changes(status: &[u8]) -> Vec<StateChange> {
     let open_transaction = transaction::classify_transaction(status, &reported_state);
     crate::release::record_report(status == b"I", open_transaction == Some(OpenTransaction::FixedSnapshot));
     let can_move = status == b"I" || matches!(open_transaction, Some(OpenTransaction::Restartable(_)));
-    let mut parts = vec![StateChange::OpenTransaction(open_transaction), cursors::read_remote_cursors()];
+    let mut parts = vec![StateChange::OpenTransaction(open_transaction)];
     parts.extend(channels::read_channels(status == b"I"));
     if can_move {
         parts.extend(libraries::read_libraries());
@@ -211,7 +211,6 @@ fn restore_state() {
             StateChange::OpenTransaction(Some(OpenTransaction::Restartable(transaction))) => {
                 transaction::restore_transaction(transaction)
             }
-            StateChange::RemoteCursors(names) => cursors::set_remote_cursors(names),
             StateChange::TransferredLocks { locks, is_awaited } => locks::replace_transferred_locks(locks, *is_awaited),
             StateChange::RouteVersion(version) => crate::admission::adopt_route_version(*version),
             StateChange::BranchDeparture => statements::describe_final_types(),

@@ -20,7 +20,6 @@ const PARSE_COMPLETE: u8 = b'1';
 const CLOSE_COMPLETE: u8 = b'3';
 const COMMAND_COMPLETE: u8 = b'C';
 pub const ERROR_RESPONSE: u8 = b'E';
-const PORTAL_SUSPENDED: u8 = b's';
 pub const READY_FOR_QUERY: u8 = b'Z';
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -59,12 +58,10 @@ pub fn replace_put_message(method: sys::PutMessageMethod) -> sys::PutMessageMeth
 }
 
 /// [`REPORT_TAG`] says what it means.
-pub fn send_empty_report(must_flush: bool) {
+pub fn send_empty_report() {
     send_message(REPORT_TAG, &[]);
-    if must_flush {
-        // SAFETY: PostgreSQL flushes after each notice too.
-        unsafe { PQcommMethods::flush.read_value(sys::PqCommMethods.cast_mut()).expect("a connection can flush")() };
-    }
+    // SAFETY: PostgreSQL flushes after each notice too.
+    unsafe { PQcommMethods::flush.read_value(sys::PqCommMethods.cast_mut()).expect("a connection can flush")() };
 }
 
 pub fn has_unreported_rollback() -> bool {
@@ -90,7 +87,6 @@ unsafe extern "C" fn put_message(tag: c_char, body: *const c_char, length: usize
         COMMAND_COMPLETE if body == b"ROLLBACK\0" && STATE.get() != OutputState::FailedRestoration => {
             STATE.set(OutputState::Normal)
         }
-        COMMAND_COMPLETE | PORTAL_SUSPENDED => cursors::check_moved_settings(),
         ERROR_RESPONSE => return send_error(body),
         READY_FOR_QUERY => send_report(body),
         _ => {}
@@ -114,8 +110,7 @@ fn send_error(body: &[u8]) -> c_int {
         STATE.set(OutputState::ReportedRollback);
         return send_message(ERROR_RESPONSE, &encode_forced_rollback_error());
     }
-    let has_cursors = || cursors::list_cursors().is_none_or(|names| !names.is_empty());
-    let amended = outcome::amend_error(body, has_cursors).or_else(|| type_names::explain_missing_type(body));
+    let amended = outcome::amend_error(body, cursors::has_cursors).or_else(|| type_names::explain_missing_type(body));
     send_message(ERROR_RESPONSE, amended.as_deref().unwrap_or(body))
 }
 

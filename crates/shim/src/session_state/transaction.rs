@@ -42,8 +42,6 @@ const MIN_TIMEOUT_MS: c_int = 60_000;
 
 /// The transaction has run a command or a function whose effect `classify_transaction` cannot see, such as `NOTIFY`.
 static MAY_HAVE_EFFECTS: AtomicBool = AtomicBool::new(false);
-/// It has used a volatile function that is not built in. Each query of such a function takes a new snapshot.
-static HAS_VOLATILE_FUNCTION: AtomicBool = AtomicBool::new(false);
 static HAS_EXPORTED_SNAPSHOT: AtomicBool = AtomicBool::new(false);
 static HAS_RUN_SET: AtomicBool = AtomicBool::new(false);
 /// A transaction has committed since the session's settings were last reported. After `COMMIT AND CHAIN`, or `COMMIT`
@@ -57,12 +55,11 @@ pub fn install_callback() {
             statements::update_type_names();
         }
         if matches!(event, sys::XACT_EVENT_COMMIT | sys::XACT_EVENT_ABORT | sys::XACT_EVENT_PREPARE) {
-            for flag in [&MAY_HAVE_EFFECTS, &HAS_VOLATILE_FUNCTION, &HAS_EXPORTED_SNAPSHOT, &HAS_RUN_SET] {
+            for flag in [&MAY_HAVE_EFFECTS, &HAS_EXPORTED_SNAPSHOT, &HAS_RUN_SET] {
                 flag.store(false, Relaxed);
             }
             HAS_UNREPORTED_COMMIT.fetch_or(event != sys::XACT_EVENT_ABORT, Relaxed);
             SAVEPOINTS.take();
-            cursors::clear_remote_cursors();
         }
     }
     // SAFETY: the callback ignores its argument.
@@ -89,9 +86,6 @@ pub fn record_command(command: &[u8]) {
     // SAFETY: it is a plain variable of this process.
     if may_have_effects(command) || (matches!(command, b"CALL" | b"DO") && !unsafe { sys::XactReadOnly }) {
         MAY_HAVE_EFFECTS.store(true, Relaxed);
-    }
-    if command == b"CLOSE CURSOR ALL" {
-        cursors::clear_remote_cursors();
     }
     HAS_RUN_SET.fetch_or(matches!(command, b"SET" | b"RESET"), Relaxed);
 }
@@ -129,19 +123,12 @@ pub fn record_function_call(function: sys::Oid) {
     // A local value can hide a session value that the commit would reveal.
     HAS_RUN_SET.fetch_or(function == sys::F_SET_CONFIG, Relaxed);
     HAS_EXPORTED_SNAPSHOT.fetch_or(function == sys::F_PG_EXPORT_SNAPSHOT, Relaxed);
+    // This includes a call outside a transaction block, which a pipelined `BEGIN` makes part of one.
     // SAFETY: PostgreSQL has just checked the function's privileges, so a transaction is open.
-    unsafe {
-        let is_relevant = !sys::XactReadOnly || function >= sys::FirstGenbkiObjectId;
-        if matches!(function, sys::F_LO_OPEN | sys::F_PG_EXPORT_SNAPSHOT | sys::F_PG_NOTIFY) {
-            MAY_HAVE_EFFECTS.store(true, Relaxed);
-        } else if is_relevant && !has_transaction_id() && sys::func_volatile(function) as u8 == b'v' {
-            // This includes a call outside a transaction block, which a pipelined `BEGIN` makes part of one.
-            if !HAS_VOLATILE_FUNCTION.swap(true, Relaxed) && is_read_only_endpoint() {
-                // A swap must know this while the request runs, if that can leave a cursor.
-                output::send_empty_report(sys::IsTransactionBlock() || cursors::is_running_named_portal());
-            }
-            MAY_HAVE_EFFECTS.fetch_or(!sys::XactReadOnly, Relaxed);
-        }
+    let may_write =
+        || unsafe { !sys::XactReadOnly && !has_transaction_id() && sys::func_volatile(function) as u8 == b'v' };
+    if matches!(function, sys::F_LO_OPEN | sys::F_PG_EXPORT_SNAPSHOT | sys::F_PG_NOTIFY) || may_write() {
+        MAY_HAVE_EFFECTS.store(true, Relaxed);
     }
 }
 
@@ -154,7 +141,7 @@ pub fn classify_transaction(status: &[u8], last_state: &SessionState) -> Option<
         b"E" => (is_unlocked_reader() && !has_savepoints()).then_some(OpenTransaction::Failed),
         _ if has_transaction_id() => None,
         // Other connections import a snapshot from the current server, and a held cursor outlasts its transaction.
-        _ if HAS_EXPORTED_SNAPSHOT.load(Relaxed) || cursors::list_cursors().is_none() => None,
+        _ if HAS_EXPORTED_SNAPSHOT.load(Relaxed) || cursors::has_held_cursors() => None,
         _ if super::has_fixed_snapshot() => {
             let may_write_later =
                 || settings::has_nested_access_mode() && !crate::release::is_released_snapshot_reader();
@@ -175,19 +162,12 @@ fn describe_restart(last_state: &SessionState) -> Option<RestartableTransaction>
         !is_read_only_endpoint() && timeouts_ms.iter().any(|timeout_ms| (1..MIN_TIMEOUT_MS).contains(timeout_ms));
     if MAY_HAVE_EFFECTS.load(Relaxed)
         || may_time_out
+        || cursors::has_cursors()
         || libraries::may_have_remote_transaction()
         || HAS_UNREPORTED_COMMIT.load(Relaxed)
         || blocking::prevents_restart(last_state.blocking_reason.as_ref())
     {
         return None;
-    }
-    let cursors = cursors::list_cursors()?;
-    if !cursors.is_empty() {
-        // A `ROLLBACK TO` on the new server would not close a cursor on this one.
-        if !is_read_only_endpoint() || HAS_VOLATILE_FUNCTION.load(Relaxed) || has_savepoints() {
-            return None;
-        }
-        cursors::record_report_after_release();
     }
     let has_changed_settings = HAS_RUN_SET.load(Relaxed) || settings::list_session_settings() != last_state.settings;
     // SAFETY: these read only this process's variables.
@@ -205,7 +185,6 @@ fn describe_restart(last_state: &SessionState) -> Option<RestartableTransaction>
             locks: locks::list_share_locks()?,
             settings: if has_changed_settings { settings::list_uncommitted_settings()? } else { Vec::new() },
             savepoints: list_savepoints()?,
-            cursors,
         }
     })
 }
