@@ -313,12 +313,11 @@ def check_swap_keeps_connection_with_exit_on_error(context):
     assert_equal("results after the swap", results, [[("on" if context.should_inject_fault else "off",)]] * 3)
 
 
-@define_case(timeout_seconds=120)
-def check_cancelled_read_has_sqlstate_without_error_logging(context):
-    """Trigger: log_min_messages=log while a read waits for paused page servers. Control: the default."""
+def assert_cancelled_read_has_sqlstate(context, prefix):
     database = Database(
         context,
         "CREATE TABLE large AS SELECT id, repeat('x', 500) FROM generate_series(1, 300000) id",
+        "CREATE TABLE events ()",
         database_flags=("--set", "autovacuum=off"),
     )
     cluster = database.cluster
@@ -326,14 +325,26 @@ def check_cancelled_read_has_sqlstate_without_error_logging(context):
     connection = context.open_connection(cluster.get_uri("shop/cold"))
     run_statement(connection, "SET max_parallel_workers_per_gather = 0; EXPLAIN SELECT count(*) FROM large")
     run_statement(connection, f"SET log_min_messages = {'log' if context.should_inject_fault else 'warning'}")
-    run_statement(connection, "SET statement_timeout = '5s'")
+    run_statement(connection, "INSERT INTO events DEFAULT VALUES; SET statement_timeout = '5s'")
     processes = cluster.list_processes(*cluster.list_nodes("page-server"))
     send_signal(processes, signal.SIGSTOP)
     try:
-        result = try_statement(connection, "SELECT count(*) FROM large")
+        result = try_statement(connection, f"{prefix}SELECT count(*) FROM large")
     finally:
         send_signal(processes, signal.SIGCONT)
     assert_equal(f"SQLSTATE of {result=}", getattr(result, "sqlstate", None), "57014")
+
+
+@define_case(timeout_seconds=120)
+def check_cancelled_read_has_sqlstate_without_error_logging(context):
+    """Trigger: log_min_messages=log while a read waits for paused page servers. Control: the default."""
+    assert_cancelled_read_has_sqlstate(context, "")
+
+
+@define_case(timeout_seconds=120)
+def check_timeout_after_commit_has_sqlstate_without_error_logging(context):
+    """Trigger: log_min_messages=log while a read behind a commit waits for paused page servers. Control: the default."""
+    assert_cancelled_read_has_sqlstate(context, "BEGIN; INSERT INTO events DEFAULT VALUES; COMMIT; ")
 
 
 @define_case(timeout_seconds=120)

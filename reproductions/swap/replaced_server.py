@@ -14,6 +14,7 @@ from reproductions.harness import (
     assert_true,
     convert_error,
     define_case,
+    kill_processes,
     open_connection,
     require_condition,
     require_equal,
@@ -38,6 +39,8 @@ from reproductions.support.sessions import (
 )
 from reproductions.support.wire import encode_query, list_errors, list_rows, open_wire_client
 
+# The default of the gateway's `server_timeout_seconds`.
+SERVER_TIMEOUT_SECONDS = 60
 CREATE_SCHEMA = """CREATE TABLE orders (id int);
     CREATE FUNCTION count_after_lock() RETURNS bigint LANGUAGE plpgsql AS $$ BEGIN
         PERFORM pg_advisory_xact_lock(1);
@@ -185,7 +188,9 @@ def check_running_request_sets_no_revoked_role_after_swap(context):
     path.touch()
     *role_errors, other_errors = [list_errors(client.receive_responses()) for client in clients]
     assert_true(all(errors in (["E:42501"], ["E:40001"]) for errors in role_errors), f"{role_errors=}")
-    assert_equal("errors of the request that sets no role", other_errors, [])
+    assert_equal(
+        "errors of the request that sets no role", other_errors, ["E:40001"] if context.should_inject_fault else []
+    )
 
 
 @define_case(timeout_seconds=120)
@@ -492,6 +497,30 @@ def check_running_repeatable_read_report_outlasts_loss_of_quorum(context):
     assert_equal("the report's responses", reader.receive_responses(), ["C:DO", "Z:T"])
 
 
+@define_case(timeout_seconds=180)
+def check_gateway_holds_request_without_quorum_for_server_timeout(context):
+    """Trigger: two log servers are killed before a direct and a gateway connection send a request. Control: none is."""
+    database = Database(context, cluster_flags=FAST_STORAGE_FLAGS)
+    cluster = database.cluster
+    direct_client = open_wire_client(context, cluster.get_compute("shop/main")["direct_uri"], timeout_seconds=20)
+    client = open_wire_client(context, database.writes_uri, timeout_seconds=SERVER_TIMEOUT_SECONDS + 15)
+    if not context.should_inject_fault:
+        return assert_equal(
+            "errors", list_errors(direct_client.run_query("SELECT 1") + client.run_query("SELECT 1")), []
+        )
+    kill_processes(cluster.list_processes(*cluster.list_nodes("log-server")[:2]))
+    # By then the gateway has learned that the server has no lease.
+    direct_errors = wait_until(lambda: list_errors(direct_client.run_query("SELECT 1")), 30)
+    assert_equal("errors of the direct request", direct_errors, ["FATAL:57P01", "closed"])
+    start_time = time.monotonic()
+    assert_equal("responses through the gateway", client.run_query("SELECT 1"), ["FATAL:57P01", "closed"])
+    elapsed_seconds = time.monotonic() - start_time
+    assert_true(
+        elapsed_seconds >= SERVER_TIMEOUT_SECONDS, f"the gateway ended the request after {elapsed_seconds=:.1f}"
+    )
+    return f"{elapsed_seconds=:.1f}"
+
+
 @define_case(timeout_seconds=90)
 def check_running_statement_finds_new_search_configuration_and_type_after_swap(context):
     """Trigger: running statements look up objects that DDL has created after a swap. Control: no swap."""
@@ -553,8 +582,8 @@ def check_later_query_of_running_request_finds_new_table_after_swap(context):
     assert_new_table_is_found(context, database, database.reads_uri, database.require_swap)
 
 
-def assert_new_table_is_found_after_failover(context, is_direct):
-    database = Database(context)
+def assert_new_table_is_found_after_failover(context, is_direct, database_flags=()):
+    database = Database(context, database_flags=database_flags)
     cluster, compute = database.cluster, database.cluster.get_compute("shop/main")
 
     def replace_server():
@@ -575,6 +604,14 @@ def check_later_query_of_running_request_finds_new_table_after_failover(context)
 def check_later_query_through_gateway_finds_new_table_after_failover(context):
     """Trigger: the same failover, with requests on `reads`. Control: no pause."""
     assert_new_table_is_found_after_failover(context, is_direct=False)
+
+
+@define_case(timeout_seconds=200)
+def check_direct_connection_gets_no_outdated_catalog_error_without_error_logging(context):
+    """Trigger: the same failover, with direct requests and log_min_messages=fatal. Control: no pause."""
+    assert_new_table_is_found_after_failover(
+        context, is_direct=True, database_flags=("--set", "log_min_messages=fatal")
+    )
 
 
 @define_case(timeout_seconds=90)
@@ -764,7 +801,7 @@ def check_later_statement_of_request_sees_commit_after_failover(context):
 
 @define_case(timeout_seconds=120)
 def check_catalog_lookup_spans_swap_unless_its_catalog_changes(context):
-    """Trigger: running statements look up objects after a swap and autovacuum, after a swap and unrelated DDL, and after a
+    """Trigger: running statements look up objects after a swap and autovacuum, after a swap and a temporary table, and after a
     swap and DDL that changes their results. Control: no swap.
     """
     database = Database(
@@ -790,7 +827,8 @@ def check_catalog_lookup_spans_swap_unless_its_catalog_changes(context):
     assert_equal("results after other DDL", results, ["D:open", "D:f", "D:f"])
     changes = "ALTER TYPE status ADD VALUE 'paid'; GRANT manager TO clerk; GRANT SELECT ON orders TO clerk"
     results = run_across_swap(context, database, expressions[:4], changes)
-    assert_true(results[0] == "D:open" and set(results[1:]) <= {"D:t", "E:40001"}, f"after the changes: {results=}")
+    expected = ["E:40001"] * 4 if context.should_inject_fault else ["D:open", "D:t", "D:t", "D:t"]
+    assert_equal("results after the changes", results, expected)
 
 
 @define_case(timeout_seconds=90)

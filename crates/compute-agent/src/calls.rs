@@ -16,7 +16,7 @@ use branchline_types::{Error, Result};
 use tokio::time::timeout;
 
 use crate::agent::Agent;
-use crate::catalog_lease::{GrantCatalogLease, grant_lease};
+use crate::catalog_lease::GrantCatalogLease;
 use crate::compute::StandbyRequest;
 use crate::endpoint_state::run_conditional_change;
 use crate::owner_role::{create_owner_role, revoke_stale_login};
@@ -143,7 +143,7 @@ pub fn build_routes(agent: &Arc<Agent>) -> Router {
         })
         .add_handler(|agent, call: AttemptSwitch| async move {
             let compute = agent.find_compute(call.compute)?;
-            attempt_switch(&agent.cluster.context.rpc, &agent.cluster.records.assignments, &compute, call).await
+            attempt_switch(&agent.cluster, &compute, call).await
         })
         .add_handler(|agent, GetStandbyStatus { compute, head_lsn }| async move {
             agent.find_compute(compute)?.call_standby(|reply| StandbyRequest::GetStatus(head_lsn, reply)).await
@@ -156,8 +156,8 @@ pub fn build_routes(agent: &Arc<Agent>) -> Router {
         .add_handler(|agent, FillWalPage { branch }| async move {
             agent.get_primary(branch).await?.server.admin.run_task(FILL_WAL_PAGE_SQL).await
         })
-        .add_handler(|agent, GrantCatalogLease { compute }| async move {
-            Ok(grant_lease(&*agent.find_compute(compute)?.get_primary()?))
+        .add_handler(|agent, GrantCatalogLease { compute, catalog_version }| async move {
+            agent.find_compute(compute)?.get_primary()?.server.shared.grant_catalog_lease(catalog_version)
         })
         .add_handler(|agent, GetSwitchReport { branch }| async move {
             Ok(agent.get_primary(branch).await?.switch_report.clone())

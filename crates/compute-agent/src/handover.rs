@@ -2,7 +2,7 @@
 
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD;
-use branchline_compute_shared::RouteState;
+use branchline_compute_shared::{CatalogState, RouteState};
 use branchline_log::Handover;
 use branchline_rpc::calls::agent::EncodedHandover;
 use branchline_types::{Error, Result};
@@ -16,6 +16,7 @@ pub struct ServerHandover {
     /// The last bytes before the log's end, which the log servers would deliver later than this message. It can be empty.
     pub wal_tail: Bytes,
     pub routes: RouteState,
+    pub catalog: CatalogState,
 }
 
 impl ServerHandover {

@@ -16,6 +16,7 @@ use branchline_wire::Scope;
 use crate::admin::AdminSessions;
 use crate::blocking::run_blocking;
 use crate::cache_memory::CacheMemory;
+use crate::catalog_lease::create_catalog_state;
 use crate::cluster_client::ClusterClient;
 use crate::confinement::DATA_DIRECTORY_ALIAS;
 use crate::cpu_shares::CpuShares;
@@ -127,6 +128,7 @@ impl ServerFactory {
         };
         let directory = Arc::new(self.directories.create_directory()?.assign_user(self.directories.allocate_user_id()));
         let shared = Arc::new(SharedServer::create(&directory.get_shared_path(), config)?);
+        shared.get_granted_catalog_lease().set_state(create_catalog_state(&state, is_standby));
         shared.set_has_access_rules(database.access_rules.is_some())?;
         let backup_wait = hold_direct_logins(records, branch, &shared)?;
         if branch_record.allows_outbound {

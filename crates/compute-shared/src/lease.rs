@@ -26,8 +26,8 @@ pub(crate) fn read_boot_time() -> u64 {
 }
 
 impl Lease {
-    fn is_valid(&self) -> bool {
-        read_boot_time() < self.expiry.load(SeqCst)
+    fn is_valid_for(&self, nanoseconds: u64) -> bool {
+        read_boot_time() + nanoseconds < self.expiry.load(SeqCst)
     }
 }
 
@@ -41,7 +41,11 @@ impl SharedServer {
 
     /// Tells whether the server is a primary whose lease is valid.
     pub fn has_lease(&self) -> bool {
-        self.is_primary() && !self.is_released() && self.get_header().lease.is_valid()
+        self.has_lease_for(0)
+    }
+
+    pub(crate) fn has_lease_for(&self, nanoseconds: u64) -> bool {
+        self.is_primary() && !self.is_released() && self.get_header().lease.is_valid_for(nanoseconds)
     }
 
     /// Returns once the lease was valid at some instant during the call. A standby needs no lease.
@@ -52,7 +56,7 @@ impl SharedServer {
             if let Err(error) = header.closed.check_open().and_then(|()| self.check_not_released()) {
                 return Some(Err(error));
             }
-            if !self.is_primary() || header.lease.is_valid() {
+            if !self.is_primary() || header.lease.is_valid_for(0) {
                 return Some(Ok(()));
             }
             let is_overdue = Instant::now() >= *deadline.get_or_insert_with(|| Instant::now() + timeout);

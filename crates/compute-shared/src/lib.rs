@@ -61,7 +61,7 @@ pub use pages::{
 pub use placeholder::{
     FileClass, classify_new_file, list_logged_forks, load_slru_file, mark_relation_logged, resolve_file_class,
 };
-pub use release::RouteState;
+pub use release::{CatalogState, RouteState};
 pub use routing::{Routing, WriteFence};
 pub use server::{ServerConfig, SharedServer};
 pub use settings::{EARLY_RELEASE_SETTING, ENFORCED_SETTINGS, PIPELINED_COMMIT_SETTING};

@@ -13,7 +13,8 @@ use branchline_types::{Error, Result};
 use serde::{Deserialize, Serialize};
 use zerocopy::FromBytes;
 
-use self::catalog_lease::{GrantedCatalogLease, HeldCatalogLease};
+pub use self::catalog_lease::CatalogState;
+use self::catalog_lease::{GRANTED_NANOSECONDS, GrantedCatalogLease, HeldCatalogLease};
 use crate::duties::Duties;
 use crate::lock_transfer::LockTransfers;
 use crate::sync::Notifier;
@@ -87,12 +88,20 @@ impl SharedServer {
         &self.get_header().release.lock_transfers
     }
 
-    /// It is for this server's predecessor.
+    /// Returns false if `catalog_version` is outdated. Fails unless this server is the only writer for the lease's duration.
+    pub fn grant_catalog_lease(&self, catalog_version: u64) -> Result<bool> {
+        let is_granted = self.get_granted_catalog_lease().grant_lease(catalog_version);
+        // In this order, a concurrent handover either includes the lease or fails the call.
+        let has_lease = self.has_lease_for(GRANTED_NANOSECONDS);
+        has_lease.then_some(is_granted).ok_or_else(|| Error::unavailable("the server has no writer lease"))
+    }
+
+    /// It is for this server's predecessors.
     pub fn get_granted_catalog_lease(&self) -> &GrantedCatalogLease {
         &self.get_header().release.granted_catalog_lease
     }
 
-    /// It is from this server's successor.
+    /// It is from the branch's primary.
     pub fn get_held_catalog_lease(&self) -> &HeldCatalogLease {
         &self.get_header().release.held_catalog_lease
     }

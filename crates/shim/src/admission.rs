@@ -17,8 +17,7 @@ use branchline_session_protocol::REPLACEMENT_MESSAGE;
 use branchline_types::ErrorKind;
 
 use crate::errors::{
-    ADMIN_SHUTDOWN, QUERY_CANCELED, READ_ONLY_SQL_TRANSACTION, SERIALIZATION_FAILURE, STALE_ROUTE, outcome,
-    raise_error, take_io_error,
+    ADMIN_SHUTDOWN, READ_ONLY_SQL_TRANSACTION, SERIALIZATION_FAILURE, STALE_ROUTE, outcome, raise_error, take_io_error,
 };
 use crate::files::use_page_reader;
 use crate::pipeline;
@@ -158,10 +157,6 @@ pub fn wait_for_lease_or_release(is_cancelled: impl Fn() -> bool) -> bool {
             Err(_) if get_server().is_released() => return true,
             Err(_) if is_cancelled() => return false,
             Err(error) if error.kind == ErrorKind::Unavailable && Instant::now() < deadline => {}
-            // The leader would turn a FATAL into an ERROR that `WHEN OTHERS` catches.
-            Err(error) if !is_serving_client() => {
-                raise_error(sys::ERROR, QUERY_CANCELED, format!("canceling statement because {error}"))
-            }
             Err(error) => raise_lease_error(&error),
         }
         release::process_interrupts();
@@ -408,7 +403,6 @@ pub fn check_write_fence(action: &str) {
 /// Runs once the transaction is aborted, or durable on the quorum.
 pub fn finish_transaction() {
     release::finish_transaction();
-    crate::interception::builtins::finish_transaction();
     if IS_COMMITTING.swap(false, Relaxed) {
         get_server().finish_commit();
         crate::scheduled_jobs::finish_transaction();
@@ -429,8 +423,8 @@ unsafe extern "C" fn start_executor(query: *mut sys::QueryDesc, flags: c_int) {
     let next_hook = NEXT_HOOKS.get().and_then(|hooks| hooks.0).unwrap_or(sys::standard_ExecutorStart);
     // SAFETY: the arguments are PostgreSQL's.
     unsafe {
-        let plan = sys::QueryDesc::plannedstmt.read_value(query);
-        crate::interception::builtins::start_plan(plan, || next_hook(query, flags));
+        crate::interception::builtins::record_plan(sys::QueryDesc::plannedstmt.read_value(query));
+        next_hook(query, flags);
     }
 }
 
@@ -452,9 +446,11 @@ unsafe extern "C" fn process_utility(
         restrictions::check_utility_statement(sys::PlannedStmt::utilityStmt.read_value(statement));
         crate::history::record_statement(sys::PlannedStmt::utilityStmt.read_value(statement), context);
         let tag = sys::CreateCommandTag(sys::PlannedStmt::utilityStmt.read_value(statement));
-        if borrow_text(sys::GetCommandTagName(tag)).ends_with(b" PREPARED") {
+        let command = borrow_text(sys::GetCommandTagName(tag));
+        release::catalog_changes::record_command(command);
+        if command.ends_with(b" PREPARED") {
             outcome::record_commit();
-            release::catalog_lookups::record_prepared_commit();
+            release::replies::record_commit_start();
         }
         crate::early_release::observe_utility_statement(sys::PlannedStmt::utilityStmt.read_value(statement));
         next_hook(statement, text, is_tree_read_only, context, parameters, environment, destination, completion);

@@ -49,6 +49,7 @@ fn register_callback_after_check(call: Call) -> usize {
 extern "C" fn check_commit(event: sys::XactEvent, _: *mut c_void) {
     let is_due = matches!(event, sys::XACT_EVENT_PRE_COMMIT | sys::XACT_EVENT_PRE_PREPARE) && find_server().is_some();
     if is_due && !HAS_PASSED_CHECK.load(Relaxed) {
+        crate::release::replies::check_implicit_commit();
         crate::unlogged::wait_for_copy();
         // The agent reads sequences and writes time barriers while it moves an endpoint or releases the server.
         if has_transaction_id() || (without_xid::has_writes() && !is_agent_session()) {

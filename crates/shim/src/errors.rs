@@ -128,8 +128,13 @@ pub fn take_io_error() -> Option<IoErrorCause> {
     IO_ERROR_CAUSE.lock().expect("a panic aborts").take()
 }
 
+/// `body` is that of an `ErrorResponse`.
+pub fn is_raised_by_shim(body: &[u8]) -> bool {
+    outcome::find_field(body, b"R") == ROUTINE_NAME.to_bytes()
+}
+
 /// Returns what replaces the `ErrorResponse` with `body`, if `log_min_messages` has kept it from `amend_report`.
-fn amend_unlogged_io_error(body: &[u8]) -> Option<Vec<u8>> {
+pub fn amend_unlogged_io_error(body: &[u8]) -> Option<Vec<u8>> {
     let cause = outcome::has_field(body, b"C58030").then(take_io_error)??;
     let (level, severity) =
         if outcome::has_field(body, b"VERROR") { (sys::ERROR, "ERROR") } else { (sys::FATAL, "FATAL") };
@@ -164,18 +169,6 @@ unsafe extern "C" fn amend_report(report: *mut ErrorData) {
             if let Some(state) = cause.find_state(level) {
                 ErrorData::sqlerrcode.write_value(report, state.0);
             }
-        }
-        // Outdated catalogs can cause such an error. `outcome` checks it again, but only for a gateway.
-        if level == sys::ERROR
-            && crate::release::catalog_lookups::is_catalog_report(report)
-            && !admission::has_failed_transaction()
-            && admission::needs_snapshot_lease()
-            && !admission::wait_for_lease_or_release(crate::release::catalog_lookups::take_cancellation)
-        {
-            let message = "canceling statement due to statement timeout or user request";
-            ErrorData::sqlerrcode.write_value(report, QUERY_CANCELED.0);
-            ErrorData::message.write_value(report, allocate_text(message));
-            ErrorData::detail.write_value(report, std::ptr::null_mut());
         }
         // This is how a library refuses to write during recovery.
         if ErrorData::sqlerrcode.read_value(report) == OBJECT_NOT_IN_PREREQUISITE_STATE.0

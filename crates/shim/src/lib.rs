@@ -46,6 +46,7 @@ mod promotion_mark;
 mod read_only;
 mod relation_names;
 mod release;
+mod reply_filter;
 mod restrictions;
 mod retransmission;
 mod scheduled_jobs;

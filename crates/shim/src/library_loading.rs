@@ -71,7 +71,6 @@ unsafe extern "C" fn open_server_library(path: *const c_char, flags: c_int) -> *
                 crate::scheduled_jobs::IMPORTS,
                 crate::read_only::IMPORTS,
                 crate::release::IMPORTS,
-                crate::release::catalog_lookups::select_imports(path_text),
             ];
             lists.into_iter().try_for_each(|imports| object.intercept_imports(imports, &[]))
         });

@@ -5,8 +5,9 @@
 
 #![allow(unsafe_code)]
 
-pub mod catalog_lookups;
+pub mod catalog_changes;
 mod direct_reads;
+pub mod replies;
 
 use std::cell::Cell;
 use std::ffi::c_int;
@@ -133,6 +134,13 @@ pub fn refuse_statement() -> ! {
     raise_error(sys::ERROR, QUERY_CANCELED, REPLACEMENT_MESSAGE.to_owned())
 }
 
+/// Like `refuse_statement`, at the next check for interrupts.
+fn schedule_refusal() {
+    IS_REFUSING.set(true);
+    // SAFETY: this is what the handler of a cancel request does.
+    unsafe { (sys::QueryCancelPending, sys::InterruptPending) = (1, 1) };
+}
+
 pub fn is_waiting_for_lock() -> bool {
     const WAIT_CLASS_MASK: u32 = 0xFF00_0000;
     get_wait_event() & WAIT_CLASS_MASK == sys::PG_WAIT_LOCK
@@ -149,9 +157,8 @@ pub fn limit_reader_wait(timeout_millis: c_int) -> c_int {
         let has_timed_out = start_time.elapsed() >= RELEASED_WAIT_TIMEOUT;
         WAIT_START_TIME.set((!has_timed_out).then_some(start_time));
         if has_timed_out {
-            IS_REFUSING.set(true);
-            // SAFETY: this is what the handler of a cancel request does. Both waits check for interrupts when they wake.
-            unsafe { (sys::QueryCancelPending, sys::InterruptPending) = (1, 1) };
+            // Both waits check for interrupts when they wake.
+            schedule_refusal();
             return 0;
         }
     }

@@ -11,7 +11,6 @@ use crate::commit::without_xid;
 use crate::errors::{CANT_CHANGE_RUNTIME_PARAM, FEATURE_NOT_SUPPORTED, READ_ONLY_SQL_TRANSACTION, raise_error};
 use crate::pipeline;
 use crate::postgres::{borrow_text, is_in_recovery, sys};
-use crate::release::catalog_lookups::check_setting;
 
 /// Commands that write although PostgreSQL allows them in a read-only transaction.
 const WRITING_COMMANDS: &[&str] = &[
@@ -57,7 +56,6 @@ pub unsafe fn check_utility_statement(statement: *mut sys::Node) {
             "DROP DATABASE" | "ALTER DATABASE" if explain_read_only().is_none() && !is_in_recovery() => {
                 sys::GetTopTransactionId();
             }
-            "SET" => check_setting(borrow_text(sys::VariableSetStmt::name.read_value(statement.cast()))),
             "LOCK TABLE" => crate::read_only::check_lock_mode(sys::LockStmt::mode.read_value(statement.cast())),
             "ALTER SYSTEM" => check_system_setting(sys::AlterSystemStmt::setstmt.read_value(statement.cast())),
             _ => {}

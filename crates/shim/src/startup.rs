@@ -53,7 +53,6 @@ extern "C" fn attach_postmaster() {
         .and_then(|()| crate::slots::install_hooks())
         .and_then(|()| crate::advisory_locks::install_hooks())
         .and_then(|()| crate::read_only::install_hooks())
-        .and_then(|()| crate::release::catalog_lookups::install_hooks())
         .and_then(|()| crate::commit_exposure::install_hooks())
         .and_then(|()| crate::explicit_flush::install_hooks())
         .and_then(|()| crate::index_prefetch::install_hooks())
@@ -66,7 +65,7 @@ extern "C" fn attach_postmaster() {
     crate::token_confinement::install_hooks();
     admission::install_hooks();
     commit::install_callback();
-    crate::release::catalog_lookups::install_callback();
+    crate::release::catalog_changes::install_callback();
     history::install_hooks();
     crate::sequences::install_hooks();
     crate::database_copy::install_hooks();

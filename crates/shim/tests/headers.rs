@@ -78,7 +78,7 @@ macro_rules! declare_postgres_interface {
             let compare_function = |name, output, inputs| compare_types(&translate_type(name), &translate_signature(output, inputs));
             vec![
                 $(format!("sizeof({}) == {}", stringify!($integer), size_of::<$representation>()),)*
-                $(format!("{} == {}", stringify!($constant), { let value: u64 = $value; value }),)*
+                $(format!("{} == {}", stringify!($constant), { let value: i128 = $value; value }),)*
                 $(format!("({}) == {}", $source, $result),)*
                 $($(
                     format!("offsetof({}, {}) == {}", translate_type(stringify!($structure)), stringify!($field), $offset),

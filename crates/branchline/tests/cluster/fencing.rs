@@ -91,7 +91,10 @@ async fn run_on_closed_server(cluster: &TestCluster, branch: &str, statement: &s
     let server = open_shared_server(&client, compute.pid).await;
     if !is_read {
         // A slow read of an uncached page would fail before the commit.
-        client.batch_execute("BEGIN; INSERT INTO items VALUES (2); ROLLBACK").await.unwrap();
+        client
+            .batch_execute("BEGIN; INSERT INTO items VALUES (3); SET CONSTRAINTS ALL IMMEDIATE; ROLLBACK")
+            .await
+            .unwrap();
     }
     lock_holder.batch_execute("SELECT pg_advisory_lock(1)").await.unwrap();
     let request = statement.to_owned();
@@ -120,14 +123,17 @@ async fn fenced_server_names_the_cause_of_failed_reads_and_commits() {
     let cluster = TestCluster::start_with_arguments(&["--page-servers", "1"]).await;
     cluster.create_database("shop", &[]).await;
     cluster.run_sql("shop", "CREATE TABLE items AS SELECT 1 AS id").await;
+    // A closed server completes no earlier statement, so `PREPARE TRANSACTION` itself must wait for the lock.
+    let create_trigger = "CREATE FUNCTION wait_for_lock() RETURNS trigger LANGUAGE plpgsql
+            AS 'BEGIN PERFORM pg_advisory_xact_lock(1); RETURN NEW; END';
+        CREATE CONSTRAINT TRIGGER delay_commit AFTER INSERT ON items INITIALLY DEFERRED
+            FOR EACH ROW WHEN (NEW.id = 3) EXECUTE FUNCTION wait_for_lock()";
+    cluster.run_sql("shop", create_trigger).await;
     let mut branches = (0..).map(|number| format!("shop/attempt-{number}"));
     for (statement, code) in [
         ("SELECT (TABLE items) FROM pg_advisory_lock(1)", SqlState::ADMIN_SHUTDOWN),
         ("INSERT INTO items SELECT 2 FROM pg_advisory_lock(1)", SqlState::TRANSACTION_RESOLUTION_UNKNOWN),
-        (
-            "BEGIN; INSERT INTO items SELECT 2 FROM pg_advisory_lock(1); PREPARE TRANSACTION 'order'",
-            SqlState::TRANSACTION_RESOLUTION_UNKNOWN,
-        ),
+        ("BEGIN; INSERT INTO items VALUES (3); PREPARE TRANSACTION 'order'", SqlState::TRANSACTION_RESOLUTION_UNKNOWN),
     ] {
         let mut error = None;
         for branch in branches.by_ref().take(MAX_ATTEMPT_COUNT) {

@@ -37,6 +37,7 @@ impl Standby {
         let promote_postgres = async {
             server.shared.get_lock_transfers().expect_transfers(call.report.lock_transfer_count);
             server.shared.inherit_route_state(handover.routes)?;
+            server.shared.get_granted_catalog_lease().set_state(handover.catalog);
             end_recovery(&server, &feed, &writer, &session, end, &mut stopwatch).await
         };
         let build_error = |_| Error::unavailable(format!("the promotion took over {PROMOTION_TIMEOUT:?}"));

@@ -13,8 +13,6 @@ mod unreported;
 use std::sync::Arc;
 
 use branchline_compute_shared::FLUSH_WAL_SQL;
-use branchline_metadata::TableCache;
-use branchline_metadata::records::ComputeRecord;
 use branchline_rpc::RpcClient;
 use branchline_rpc::calls::agent::{AttemptSwitch, PromoteStandby, SwitchOutcome};
 use branchline_rpc::calls::gateway::*;
@@ -27,7 +25,8 @@ use self::gateways::Gateways;
 use self::readiness::{Readiness, Replacement};
 use self::unreported::list_unreported_writers;
 use crate::admin::convert_sql_error;
-use crate::catalog_lease::{GrantCatalogLease, renew_lease};
+use crate::catalog_lease::LeaseHolder;
+use crate::cluster_client::ClusterClient;
 use crate::compute::Compute;
 use crate::handover::ServerHandover;
 use crate::primary::Primary;
@@ -37,7 +36,7 @@ use crate::unlogged::CommitHold;
 
 struct Attempt<'a> {
     rpc: &'a RpcClient,
-    assignments: &'a TableCache<ComputeRecord>,
+    cluster: &'a Arc<ClusterClient>,
     compute: &'a Compute,
     primary: &'a Arc<Primary>,
     call: &'a AttemptSwitch,
@@ -56,8 +55,7 @@ struct Pause {
 }
 
 pub async fn attempt_switch(
-    rpc: &RpcClient,
-    assignments: &TableCache<ComputeRecord>,
+    cluster: &Arc<ClusterClient>,
     compute: &Compute,
     call: AttemptSwitch,
 ) -> Result<SwitchOutcome> {
@@ -65,9 +63,10 @@ pub async fn attempt_switch(
     // Another controller can continue the swap while the attempt of a failed one still runs.
     let _guard = compute.switch_lock.lock().await;
     let primary = &compute.get_primary()?;
+    let rpc = &cluster.context.rpc;
     let gateways = Gateways { rpc, addresses: &call.gateway_addresses };
     let replacement = Replacement { rpc, primary, call: &call };
-    Attempt { rpc, assignments, compute, primary, call: &call, gateways, replacement, receipt_time }.run_steps().await
+    Attempt { rpc, cluster, compute, primary, call: &call, gateways, replacement, receipt_time }.run_steps().await
 }
 
 impl Attempt<'_> {
@@ -142,7 +141,7 @@ impl Attempt<'_> {
         let (commit_hold, (), writer_id) =
             tokio::join!(unlogged_copy.copy_difference(self.call.is_forced), save_slots, confirmation);
         let writer_id = writer_id?;
-        let record = self.assignments.get_record(&branch);
+        let record = self.cluster.records.assignments.get_record(&branch);
         if Assignment::from_record(record.as_ref().map(|record| &record.value), server.compute) != Assignment::Standby {
             return Err(Error::refused("the swap was abandoned"));
         }
@@ -158,7 +157,7 @@ impl Attempt<'_> {
             if self.compute.wait_for_role(|role| !matches!(role, Role::Releasing { .. })).await != Role::Superseded {
                 return Err(Error::unavailable("the swap was abandoned"));
             }
-            match self.assignments.get_record(&self.compute.branch) {
+            match self.cluster.records.assignments.get_record(&self.compute.branch) {
                 Some(record) if record.get_primary().id == promotion.compute => Ok(()),
                 _ => Err(Error::unavailable("a third server has become the primary")),
             }
@@ -180,8 +179,6 @@ impl Attempt<'_> {
         let reader_pids = self.primary.reader_pids.get_or_init(|| report.reader_pids.clone());
         let routes = shared.begin_release()?;
         let release = self.compute.begin_release(server.compute)?;
-        let (address, call) = (self.call.replacement_address.clone(), GrantCatalogLease { compute: server.compute });
-        tokio::spawn(renew_lease(self.rpc.clone(), Arc::downgrade(self.primary), address, call));
         let release_log = async {
             // Only connections that bypass the gateways can still be committing.
             timeout(CALL_TIMEOUT / 16, self.primary.server.wait_for_pending_commits()).await.ok();
@@ -192,7 +189,17 @@ impl Attempt<'_> {
         let promote_replacement = async {
             let (log, wal_tail) = timeout(RELEASE_TIMEOUT, release_log).await.map_err(Error::unavailable)??;
             let release_time = start_time.elapsed();
-            let handover = ServerHandover { log, wal_tail, routes }.encode_message();
+            // Only now does the version cover every commit in the log.
+            let catalog = shared.get_granted_catalog_lease().get_state();
+            let lease_holder = LeaseHolder {
+                cluster: self.cluster.clone(),
+                branch,
+                compute: self.compute.id,
+                catalog_version: catalog.version,
+                successor: (server.compute, self.call.replacement_address.clone()),
+            };
+            tokio::spawn(lease_holder.renew_lease(Arc::downgrade(self.primary)));
+            let handover = ServerHandover { log, wal_tail, routes, catalog }.encode_message();
             let promotion = PromoteStandby { compute: server.compute, handover, report };
             self.send_promotion(&promotion).await?;
             release.confirm_promotion();

@@ -1,68 +1,93 @@
-//! Tells a replaced server which parts of its catalogs are still current.
+//! Tells a replaced server whether its catalogs are still current.
 //!
-//! The successor answers a request with the parts that it has changed, and commits no change of another part until the
-//! lease ends. A set of parts is a bit mask, whose bits the shim defines. Times are from [`read_boot_time`].
+//! A server starts with a random catalog version, or inherits its predecessor's in a swap, and increments it before each
+//! commit that changes the catalogs. The primary grants a lease for its current version, and no such commit happens until
+//! that lease ends. Times are from [`read_boot_time`].
 
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::{AtomicU8, AtomicU64};
 use std::time::Duration;
 
+use serde::{Deserialize, Serialize};
 use zerocopy::FromBytes;
 
 use crate::lease::read_boot_time;
 
-/// The longest delay of the first change of a part.
-const GRANTED_NANOSECONDS: u64 = 100_000_000;
+/// The longest delay of a change.
+pub(super) const GRANTED_NANOSECONDS: u64 = 100_000_000;
 /// It leaves a margin for the two clocks' rates.
 const HELD_NANOSECONDS: u64 = GRANTED_NANOSECONDS / 10 * 9;
 
+/// What a server needs in order to grant leases.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct CatalogState {
+    pub version: u64,
+    /// A prepared transaction may change the catalogs when it commits.
+    pub may_have_prepared_change: bool,
+    pub remaining_lease_time: Duration,
+}
+
 #[derive(FromBytes)]
 pub struct GrantedCatalogLease {
-    changed_parts: AtomicU8,
-    /// One for each part.
-    expiries: [AtomicU64; u8::BITS as usize],
+    version: AtomicU64,
+    expiry: AtomicU64,
+    may_have_prepared_change: AtomicU8,
 }
 
 impl GrantedCatalogLease {
-    fn iterate_expiries(&self, parts: u8) -> impl Iterator<Item = &AtomicU64> {
-        self.expiries.iter().enumerate().filter(move |(index, _)| parts & (1 << index) != 0).map(|(_, expiry)| expiry)
+    /// Call it before the server's first commit.
+    pub fn set_state(&self, state: CatalogState) {
+        self.version.store(state.version, SeqCst);
+        self.expiry.store(read_boot_time() + state.remaining_lease_time.as_nanos() as u64, SeqCst);
+        self.may_have_prepared_change.store(state.may_have_prepared_change.into(), SeqCst);
     }
 
-    /// Returns the changed parts, which the lease does not cover.
-    pub fn grant_lease(&self) -> u8 {
-        let new_expiry = read_boot_time() + GRANTED_NANOSECONDS;
-        for expiry in self.iterate_expiries(!self.changed_parts.load(SeqCst)) {
-            expiry.fetch_max(new_expiry, SeqCst);
+    /// Once the server has handed over its log, the result covers all its commits and leases.
+    pub fn get_state(&self) -> CatalogState {
+        CatalogState {
+            version: self.version.load(SeqCst),
+            may_have_prepared_change: self.may_have_prepared_change.load(SeqCst) != 0,
+            remaining_lease_time: Duration::from_nanos(self.expiry.load(SeqCst).saturating_sub(read_boot_time())),
+        }
+    }
+
+    /// Returns false if `version` is outdated.
+    pub(super) fn grant_lease(&self, version: u64) -> bool {
+        if self.version.load(SeqCst) == version {
+            self.expiry.fetch_max(read_boot_time() + GRANTED_NANOSECONDS, SeqCst);
         }
         // A concurrent change is either in this result, or reads the new expiry.
-        self.changed_parts.load(SeqCst)
+        self.version.load(SeqCst) == version
     }
 
-    /// Returns how long the commit that changes `parts` must wait.
-    pub fn record_change(&self, parts: u8) -> Duration {
-        self.changed_parts.fetch_or(parts, SeqCst);
-        let expiry = self.iterate_expiries(parts).map(|expiry| expiry.load(SeqCst)).max().unwrap_or_default();
-        Duration::from_nanos(expiry.saturating_sub(read_boot_time()))
+    /// Returns how long the commit of the change must wait.
+    pub fn record_change(&self) -> Duration {
+        self.version.fetch_add(1, SeqCst);
+        self.get_state().remaining_lease_time
+    }
+
+    pub fn record_prepared_change(&self) {
+        self.may_have_prepared_change.store(1, SeqCst);
     }
 }
 
 #[derive(FromBytes)]
 pub struct HeldCatalogLease {
-    changed_parts: AtomicU8,
+    is_outdated: AtomicU8,
     is_requested: AtomicU8,
     expiry: AtomicU64,
 }
 
 impl HeldCatalogLease {
-    /// Returns a function that tells whether `parts` were current at some time since this call, or `None` until a
+    /// Returns a function that tells whether the catalogs were current at some time since this call, or `None` until a
     /// renewal shows that.
-    pub fn begin_check(&self, parts: u8) -> impl Fn() -> Option<bool> {
+    pub fn begin_check(&self) -> impl Fn() -> Option<bool> {
         let start_time = read_boot_time();
         move || {
-            let expiry = self.expiry.load(SeqCst);
-            if self.changed_parts.load(SeqCst) & parts != 0 {
+            if self.is_outdated.load(SeqCst) != 0 {
                 return Some(false);
             }
+            let expiry = self.expiry.load(SeqCst);
             if expiry < start_time + HELD_NANOSECONDS / 2 {
                 self.is_requested.store(1, SeqCst);
             }
@@ -70,12 +95,14 @@ impl HeldCatalogLease {
         }
     }
 
-    /// If a check has asked for a renewal, awaits `request_lease`, which returns the result of `grant_lease`.
-    pub async fn renew_if_requested<E>(&self, request_lease: impl Future<Output = Result<u8, E>>) -> Result<(), E> {
+    /// If a check has asked for a renewal, awaits `request_lease`, which tells whether the primary has granted one.
+    pub async fn renew_if_requested<E>(&self, request_lease: impl Future<Output = Result<bool, E>>) -> Result<(), E> {
         if self.is_requested.swap(0, SeqCst) != 0 {
             let request_time = read_boot_time();
-            self.changed_parts.fetch_or(request_lease.await?, SeqCst);
-            self.expiry.store(request_time + HELD_NANOSECONDS, SeqCst);
+            match request_lease.await? {
+                true => self.expiry.store(request_time + HELD_NANOSECONDS, SeqCst),
+                false => self.is_outdated.store(1, SeqCst),
+            }
         }
         Ok(())
     }
@@ -88,14 +115,23 @@ mod tests {
     use super::*;
 
     #[test]
-    fn change_waits_until_the_lease_of_its_part_has_ended() {
-        let lease = GrantedCatalogLease::new_zeroed();
-        assert_eq!(lease.record_change(0b01), Duration::ZERO);
+    fn change_waits_for_a_lease_that_the_predecessor_has_granted() {
+        let [predecessor, successor] = [(); 2].map(|()| GrantedCatalogLease::new_zeroed());
         let request_time = read_boot_time();
-        assert_eq!(lease.grant_lease(), 0b01);
-        assert_eq!(lease.record_change(0b01), Duration::ZERO);
-        let delay = lease.record_change(0b10);
-        assert!(read_boot_time() + delay.as_nanos() as u64 >= request_time + HELD_NANOSECONDS);
-        assert_eq!(lease.grant_lease(), 0b11);
+        assert!(predecessor.grant_lease(0));
+        successor.set_state(predecessor.get_state());
+        for lease in [predecessor, successor] {
+            let delay = lease.record_change();
+            assert!(read_boot_time() + delay.as_nanos() as u64 >= request_time + HELD_NANOSECONDS);
+            assert!(!lease.grant_lease(0));
+        }
+    }
+
+    #[test]
+    fn refused_request_delays_no_change() {
+        let lease = GrantedCatalogLease::new_zeroed();
+        assert_eq!(lease.record_change(), Duration::ZERO);
+        assert!(!lease.grant_lease(0));
+        assert_eq!(lease.record_change(), Duration::ZERO);
     }
 }

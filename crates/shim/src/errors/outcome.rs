@@ -7,7 +7,6 @@ use branchline_session_protocol::{ErrorMark, INTERNAL_STATEMENT, REPLACEMENT_MES
 
 use crate::commit::without_xid::was_writable;
 use crate::postgres::{has_transaction_id, sys};
-use crate::release::catalog_lookups::is_outdated_error;
 use crate::startup::find_server;
 use crate::{admission, release};
 
@@ -104,8 +103,5 @@ fn encode_refusal(body: &[u8], has_cursors: impl FnOnce() -> bool) -> Option<Vec
     if !HAS_EXECUTED.get() && (is_refused || is_inadmissible()) {
         return Some(ErrorMark::RefusedUnexecuted.prepend_to(&error));
     }
-    let (code, routine) = (find_field(body, b"C"), find_field(body, b"R"));
-    // Before the first execution, the check of the input has covered the catalogs.
-    let is_outdated = || HAS_EXECUTED.get() && !admission::has_failed_transaction() && is_outdated_error(code, routine);
-    (is_refused || is_outdated()).then_some(error)
+    is_refused.then_some(error)
 }

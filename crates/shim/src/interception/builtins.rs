@@ -3,7 +3,6 @@
 //! PostgreSQL's hook for functions runs when an expression is initialized, also for a branch that is never evaluated.
 //! A wrapper in `fmgr_builtins` runs at the call, sees the result, and covers aliases in `LANGUAGE internal`.
 
-use std::collections::BTreeSet;
 use std::ffi::{CStr, c_int};
 use std::sync::Mutex;
 use std::sync::atomic::AtomicBool;
@@ -21,25 +20,11 @@ unsafe extern "C" {
 }
 
 static INTERCEPTED_SYMBOLS: Mutex<Vec<&CStr>> = Mutex::new(Vec::new());
-/// The functions of `intercept_query_builtins`.
-static QUERY_SYMBOLS: Mutex<Vec<&CStr>> = Mutex::new(Vec::new());
-/// The subtransactions that are starting a JIT plan. An error leaves its entry behind, but also ends that subtransaction.
-static STARTING_SUBTRANSACTIONS: Mutex<BTreeSet<sys::SubTransactionId>> = Mutex::new(BTreeSet::new());
 /// This process has started a plan whose expressions PostgreSQL may compile.
 static HAS_JIT_PLAN: AtomicBool = AtomicBool::new(false);
 
 /// Runs in the postmaster. A function that is intercepted twice calls the later handler first.
 pub fn intercept_builtins(interceptions: &'static [Interception]) -> Result<()> {
-    replace_builtins(interceptions, &INTERCEPTED_SYMBOLS)
-}
-
-/// For functions that ordinary queries call. They disable JIT only for the start of a plan that has them, because a
-/// changed setting would keep the transaction from moving in a swap.
-pub fn intercept_query_builtins(interceptions: &'static [Interception]) -> Result<()> {
-    replace_builtins(interceptions, &QUERY_SYMBOLS)
-}
-
-fn replace_builtins(interceptions: &'static [Interception], symbols: &Mutex<Vec<&CStr>>) -> Result<()> {
     let mut replacements = Vec::new();
     // SAFETY: the table has `fmgr_nbuiltins` entries, whose names are static.
     unsafe {
@@ -56,33 +41,17 @@ fn replace_builtins(interceptions: &'static [Interception], symbols: &Mutex<Vec<
     if let Some(missing) = interceptions.iter().find(|interception| interception.original_address.load(Relaxed) == 0) {
         return Err(Error::refused(format!("PostgreSQL has no built-in function {:?}", missing.symbol)));
     }
-    symbols.lock().expect("a panic aborts").extend(interceptions.iter().map(|entry| entry.symbol));
+    INTERCEPTED_SYMBOLS.lock().expect("a panic aborts").extend(interceptions.iter().map(|entry| entry.symbol));
     Ok(list_loaded_objects()[0].install_wrappers(&replacements)?)
 }
 
-/// Runs `start_executor`, and then undoes what `disable_jit_if_intercepted` has set during it.
-///
 /// # Safety
 /// `plan` is about to be executed.
-pub unsafe fn start_plan(plan: *const sys::PlannedStmt, start_executor: impl FnOnce()) {
-    // SAFETY: the plan is live, and a transaction is open. Its abort ends the level too.
-    unsafe {
-        if sys::PlannedStmt::jitFlags.read_value(plan) == 0 {
-            return start_executor();
-        }
+pub unsafe fn record_plan(plan: *const sys::PlannedStmt) {
+    // SAFETY: the plan is live.
+    if unsafe { sys::PlannedStmt::jitFlags.read_value(plan) } != 0 {
         HAS_JIT_PLAN.store(true, Relaxed);
-        let (level, subtransaction) = (sys::NewGUCNestLevel(), sys::GetCurrentSubTransactionId());
-        let is_outermost = STARTING_SUBTRANSACTIONS.lock().expect("a panic aborts").insert(subtransaction);
-        start_executor();
-        if is_outermost {
-            STARTING_SUBTRANSACTIONS.lock().expect("a panic aborts").remove(&subtransaction);
-        }
-        sys::AtEOXact_GUC(true, level);
     }
-}
-
-pub fn finish_transaction() {
-    STARTING_SUBTRANSACTIONS.lock().expect("a panic aborts").clear();
 }
 
 /// Compiled expressions call a function by its symbol, and would bypass its wrapper.
@@ -96,12 +65,7 @@ pub fn disable_jit_if_intercepted(function: sys::Oid) {
         let mut symbol = std::ptr::null_mut();
         sys::fmgr_symbol(function, &mut library, &mut symbol);
         let symbol = borrow_text(symbol);
-        let is_listed = |symbols: &Mutex<Vec<&CStr>>| {
-            symbols.lock().expect("a panic aborts").iter().any(|known| known.to_bytes() == symbol)
-        };
-        let subtransaction = sys::GetCurrentSubTransactionId();
-        let is_starting_plan = STARTING_SUBTRANSACTIONS.lock().expect("a panic aborts").contains(&subtransaction);
-        if is_listed(&INTERCEPTED_SYMBOLS) || (is_starting_plan && is_listed(&QUERY_SYMBOLS)) {
+        if INTERCEPTED_SYMBOLS.lock().expect("a panic aborts").iter().any(|known| known.to_bytes() == symbol) {
             let name = c"jit".as_ptr();
             let value = c"off".as_ptr();
             let context = sys::PGC_SUSET;

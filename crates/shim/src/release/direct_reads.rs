@@ -2,7 +2,7 @@
 //!
 //! A volatile PL/pgSQL function takes a new snapshot for each simple expression that is not immutable. Most such
 //! expressions, such as `now()`, never use it. So a transaction fails only if it has both taken such a snapshot after the
-//! release, and a simple expression with a function that reads the database by itself.
+//! release, and a simple expression with a function that can read more than the catalogs, which `replies` covers.
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeSet;
@@ -10,25 +10,27 @@ use std::collections::BTreeSet;
 use super::{refuse_statement, refuses_new_snapshots};
 use crate::admission::{check_snapshot_lease, is_read_only_endpoint};
 use crate::interception::{Call, Interception, define_interceptions};
-use crate::postgres::{borrow_text, read_global};
+use crate::postgres::read_global;
 use crate::session_state::sys::{self, Oid};
 use crate::startup::find_server;
 
-/// The starts of the names of the built-in functions that read catalogs, large objects or the status of transactions.
-const READING_PREFIXES: &[&str] = &[
-    "current_schema",
-    "enum_",
-    "format_type",
-    "has_",
-    "lo_",
-    "loread",
-    "pg_",
-    "reg",
-    "row_security",
-    "to_reg",
-    "txid_",
+/// The volatile built-in functions that are known to read no data. Every other one is refused.
+const PERMITTED_FUNCTIONS: &[Oid] = &[
+    sys::F_CLOCK_TIMESTAMP,
+    sys::F_GEN_RANDOM_UUID,
+    sys::F_PG_SLEEP,
+    sys::F_PG_STAT_FILE_TEXT,
+    sys::F_PG_STAT_FILE_TEXT_BOOL,
+    sys::F_RANDOM_,
+    sys::F_RANDOM_INT4_INT4,
+    sys::F_RANDOM_INT8_INT8,
+    sys::F_RANDOM_NORMAL,
+    sys::F_RANDOM_NUMERIC_NUMERIC,
+    sys::F_SET_CONFIG,
+    sys::F_TIMEOFDAY,
+    sys::F_UUIDV4,
+    sys::F_UUIDV7_,
 ];
-const EXEMPT_PREFIXES: &[&str] = &["pg_backend_pid", "pg_column_size", "pg_sleep", "pg_stat_file", "pg_typeof"];
 
 pub static IMPORTS: &[Interception] = define_interceptions! {
     take_snapshot => [GetTransactionSnapshot],
@@ -48,19 +50,18 @@ thread_local! {
 
 /// A transaction is open.
 fn may_read_database(function: Oid) -> bool {
-    // SAFETY: the transaction has used the function, and the name is null or a copy.
-    let (name, language) = unsafe {
-        let language = sys::GetSysCacheOid(sys::PROCOID, sys::Anum_pg_proc_prolang, function as sys::Datum, 0, 0, 0);
-        if language == 0 || sys::func_volatile(function) as u8 == b'i' {
-            return false;
+    // SAFETY: the second look-up follows only if the function exists.
+    let (language, volatility) = unsafe {
+        match sys::GetSysCacheOid(sys::PROCOID, sys::Anum_pg_proc_prolang, function as sys::Datum, 0, 0, 0) {
+            0 => return false,
+            language => (language, sys::func_volatile(function) as u8),
         }
-        (borrow_text(sys::get_func_name(function)), language)
     };
-    let has_prefix = |prefixes: &[&str]| prefixes.iter().any(|prefix| name.starts_with(prefix.as_bytes()));
-    match function < sys::FirstGenbkiObjectId {
-        true => has_prefix(READING_PREFIXES) && !has_prefix(EXEMPT_PREFIXES),
+    match function {
+        sys::F_PG_CURRENT_SNAPSHOT | sys::F_TXID_CURRENT_SNAPSHOT => true,
+        ..sys::FirstGenbkiObjectId => volatility == b'v' && !PERMITTED_FUNCTIONS.contains(&function),
         // The queries and calls of a function in another language are checked by themselves.
-        false => language == sys::ClanguageId,
+        _ => volatility != b'i' && language == sys::ClanguageId,
     }
 }
 

@@ -20,7 +20,6 @@ declare_postgres_interface! {
         Anum_pg_constraint_contypid: AttrNumber = 10;
         Anum_pg_depend_refclassid: AttrNumber = 4;
         Anum_pg_depend_refobjid: AttrNumber = 5;
-        Anum_pg_enum_oid: AttrNumber = 1;
         Anum_pg_enum_enumtypid: AttrNumber = 2;
         Anum_pg_enum_enumlabel: AttrNumber = 4;
         Anum_pg_language_lanplcallfoid: AttrNumber = 6;
@@ -37,9 +36,6 @@ declare_postgres_interface! {
         ATTNUM: c_int = 7;
         AttributeRelationId: Oid = 1249;
         AttributeRelidNumIndexId: Oid = 2659;
-        AUTHMEMROLEMEM: c_int = 9;
-        AUTHOID: c_int = 11;
-        DATABASEOID: c_int = 21;
         BACKSLASH_QUOTE_ON: c_int = 1;
         BTEqualStrategyNumber: StrategyNumber = 3;
         CMDTAG_UNKNOWN: CommandTag = 0;
@@ -53,21 +49,35 @@ declare_postgres_interface! {
         DependReferenceIndexId: Oid = 2674;
         DependRelationId: Oid = 2608;
         ENUMOID: c_int = 23;
-        ENUMTYPOIDNAME: c_int = 24;
         EnumRelationId: Oid = 3501;
         EnumTypIdSortOrderIndexId: Oid = 3534;
         ExprEndResult: ExprDoneCond = 2;
         FHET_START: FmgrHookEventType = 0;
+        F_CLOCK_TIMESTAMP: Oid = 2649;
+        F_GEN_RANDOM_UUID: Oid = 3432;
         F_LO_OPEN: Oid = 952;
         F_OIDEQ: Oid = 184;
         F_PG_COPY_LOGICAL_REPLICATION_SLOT_NAME_NAME: Oid = 4224;
         F_PG_COPY_PHYSICAL_REPLICATION_SLOT_NAME_NAME_BOOL: Oid = 4220;
         F_PG_CREATE_LOGICAL_REPLICATION_SLOT: Oid = 3786;
         F_PG_CREATE_PHYSICAL_REPLICATION_SLOT: Oid = 3779;
+        F_PG_CURRENT_SNAPSHOT: Oid = 5061;
         F_PG_EXPORT_SNAPSHOT: Oid = 3809;
         F_PG_LISTENING_CHANNELS: Oid = 3035;
         F_PG_NOTIFY: Oid = 3036;
+        F_PG_SLEEP: Oid = 2626;
+        F_PG_STAT_FILE_TEXT: Oid = 2623;
+        F_PG_STAT_FILE_TEXT_BOOL: Oid = 3307;
+        F_RANDOM_: Oid = 1598;
+        F_RANDOM_INT4_INT4: Oid = 6339;
+        F_RANDOM_INT8_INT8: Oid = 6340;
+        F_RANDOM_NORMAL: Oid = 6212;
+        F_RANDOM_NUMERIC_NUMERIC: Oid = 6341;
         F_SET_CONFIG: Oid = 2078;
+        F_TIMEOFDAY: Oid = 274;
+        F_TXID_CURRENT_SNAPSHOT: Oid = 2944;
+        F_UUIDV4: Oid = 6428;
+        F_UUIDV7_: Oid = 6429;
         GUC_ACTION_LOCAL: GucAction = 1;
         GUC_CUSTOM_PLACEHOLDER: c_int = 512;
         GUC_LOCAL: GucStackState = 2;
@@ -96,7 +106,12 @@ declare_postgres_interface! {
         LOCKTAG_OBJECT: u8 = 8;
         PG_WAIT_LOCK: u32 = 0x0300_0000;
         WAIT_EVENT_SAFE_SNAPSHOT: u32 = 0x0800_0033;
+        RELNAMENSP: c_int = 56;
+        SHAREDINVALRELCACHE_ID: c_int = -2;
+        SHAREDINVALSNAPSHOT_ID: c_int = -5;
         STATEMENT_TIMEOUT: TimeoutId = 3;
+        STATEXTDATASTXOID: c_int = 62;
+        STATRELATTINH: c_int = 65;
         TRANSACTION_TIMEOUT: TimeoutId = 8;
         TRANS_STMT_RELEASE: TransactionStmtKind = 5;
         TRANS_STMT_ROLLBACK_TO: TransactionStmtKind = 6;
@@ -119,6 +134,7 @@ declare_postgres_interface! {
         FUNCTION_INFO_SIZE = 48 => "sizeof(FmgrInfo)";
         HASH_CONTROL_SIZE = 96 => "sizeof(HASHCTL)";
         HASH_SCAN_SIZE = 32 => "sizeof(HASH_SEQ_STATUS)";
+        INVALIDATED_RELATION_OFFSET = 8 => "offsetof(SharedInvalRelcacheMsg, relId)";
         INVALIDATION_SIZE = 16 => "sizeof(SharedInvalidationMessage)";
         LOCAL_TRANSACTION_OFFSET = 72 => "offsetof(PGPROC, vxid.lxid)";
         LOCK_COUNT_OFFSET = 40 => "offsetof(LOCALLOCK, nLocks)";
@@ -163,7 +179,6 @@ declare_postgres_interface! {
         }
         PQcommMethods { flush: FlushMethod = 8, putmessage: PutMessageMethod = 32 }
         ParseState {}
-        TypeName {}
         PrepareStmt { query: *mut Node = 24 }
         PreparedStatement { plansource: *mut CachedPlanSource = 64, from_sql: bool = 72 }
         RawStmt { stmt: *mut Node = 8, stmt_location: c_int = 16 }
@@ -247,10 +262,6 @@ declare_postgres_interface! {
         fn IsTransactionBlock() -> bool;
         fn LockAcquire(tag: *const LOCKTAG, mode: c_int, is_for_session: bool, must_not_wait: bool) -> LockAcquireResult;
         fn LockRelease(tag: *const LOCKTAG, mode: c_int, is_for_session: bool) -> bool;
-        fn LookupTypeNameOid(state: *mut ParseState, name: *const TypeName, may_be_missing: bool) -> Oid;
-        fn NewGUCNestLevel() -> c_int;
-        fn AtEOXact_GUC(is_commit: bool, level: c_int);
-        fn typeStringToTypeName(text: *const c_char, error_context: *mut Node) -> *mut TypeName;
         fn ProcArraySetReplicationSlotXmin(xmin: TransactionId, catalog_xmin: TransactionId, is_locked: bool);
         fn ProcessInterrupts();
         fn ProcessNotifyInterrupt(must_flush: bool);

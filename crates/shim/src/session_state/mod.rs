@@ -36,6 +36,7 @@ pub use self::hash_table::HashTable;
 pub use self::locks::list_write_locks;
 pub use self::output::{ERROR_RESPONSE, READY_FOR_QUERY, replace_put_message};
 pub use self::sequences::{discard_outdated_sequence_caches, record_setval};
+pub use self::transaction::may_have_effects;
 use crate::errors::{FEATURE_NOT_SUPPORTED, raise_error};
 use crate::login_origin::find_state_key;
 use crate::postgres::{borrow_text, define_setting, read_global};
@@ -55,7 +56,7 @@ pub fn install_hooks() {
     let hooks: (_, sys::GucStringAssignHook, sys::GucShowHook) = (None, Some(start_reports), Some(hide_token));
     define_setting(REPORT_TOKEN_SETTING, description, sys::PGC_BACKEND, sys::GUC_NO_SHOW_ALL, hooks);
     crate::client_address::define_address_setting();
-    crate::errors::partial_requests::install_hook();
+    crate::reply_filter::install_hook();
     settings::initialize_postmaster();
     locks::install_callback();
     channels::install_callback();
@@ -281,6 +282,7 @@ unsafe extern "C" fn observe_access(
         transaction::record_function_call(object);
     }
     blocking::record_access(access, object);
+    crate::release::catalog_changes::record_access(access, class, object);
     if let Some((Some(next_hook), _)) = NEXT_HOOKS.get() {
         // SAFETY: the arguments are PostgreSQL's.
         unsafe { next_hook(access, class, object, column, argument) }

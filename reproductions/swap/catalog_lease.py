@@ -1,0 +1,171 @@
+"""A replaced server replies only while its catalogs are current, and routine work on the new server leaves them current."""
+
+import random
+import signal
+import subprocess
+
+from reproductions.harness import (
+    assert_equal,
+    assert_true,
+    define_case,
+    require_condition,
+    run_query,
+    send_signal,
+    wait_until,
+)
+from reproductions.support.databases import FAST_STORAGE_FLAGS
+from reproductions.support.sessions import CREATE_ITEMS, WAIT_FUNCTION, Database, wait_for_backends
+from reproductions.support.stock import require_program, start_program
+from reproductions.support.wire import SYNC, encode_query, encode_statement, list_rows, open_wire_client
+
+CREATE_ROLES = "CREATE ROLE manager; CREATE ROLE clerk IN ROLE manager; ALTER FUNCTION wait_for_file SECURITY DEFINER"
+ROUTINE_STATEMENTS = (
+    "INSERT INTO staging SELECT generate_series(1, 1000)",
+    "ANALYZE",
+    "VACUUM (ANALYZE, FREEZE) items",
+    "TRUNCATE staging RESTART IDENTITY",
+    "CREATE TEMPORARY TABLE batch (id serial PRIMARY KEY, note text NOT NULL DEFAULT ''); ANALYZE batch",
+    "CREATE INDEX ON batch (note); ALTER TABLE batch ADD total int",
+    "DROP TABLE batch",
+    "CREATE TEMPORARY TABLE totals ON COMMIT DROP AS TABLE items",
+    "SELECT * INTO TEMPORARY totals FROM items",
+    "DISCARD ALL",
+    "SELECT lo_from_bytea(0, 'invoice')",
+    "BEGIN; INSERT INTO staging VALUES (0); PREPARE TRANSACTION 'order'",
+    "COMMIT PREPARED 'order'",
+)
+
+
+def start_requests(context, database, uri, queries, encode_request=encode_query, settings=()):
+    """Return a client for each query, and the file that lets them continue. A query's `{}` is 1 once that file exists."""
+    path = database.cluster.directory / "continue"
+    path.unlink(missing_ok=True)
+    clients = [open_wire_client(context, uri, timeout_seconds=60) for _ in queries]
+    for client, query in zip(clients, queries, strict=True):
+        client.require_query(*settings)
+        client.send_messages(encode_request(query.format(f"wait_for_file('{path}')")))
+    wait_for_backends(database, "wait_event = 'PgSleep'", len(clients))
+    return clients, path
+
+
+@define_case(timeout_seconds=150)
+def check_reports_and_dump_span_swaps_beside_routine_work(context):
+    """Trigger: two swaps, each followed by autovacuum's ANALYZE and by ROUTINE_STATEMENTS. Control: no swap."""
+    database = Database(
+        context,
+        WAIT_FUNCTION,
+        CREATE_ITEMS,
+        "CREATE TABLE staging (id serial PRIMARY KEY); CREATE TABLE events (id int, kind text)",
+        "CREATE STATISTICS ON id, kind FROM events",
+        "CREATE TABLE archive AS SELECT repeat('x', 1000) FROM generate_series(1, 1000)",
+        cluster_flags=FAST_STORAGE_FLAGS,
+        database_flags=("--set", "autovacuum_naptime=1"),
+    )
+    queries = [
+        "SELECT sum(id * {}) FROM items",
+        "COPY (SELECT id * {} FROM items) TO STDOUT",
+        "SELECT to_regclass(repeat('items', {})), format_type(23, NULL)",
+        "SELECT 1 / (id - {}) FROM items",
+    ]
+    client = open_wire_client(context, database.reads_uri)
+    expected = [client.exchange_messages(encode_statement(query.format(1)) + SYNC) for query in queries]
+    dump_arguments = ("--restrict-key=test", database.reads_uri)
+    expected_dump = require_program("pg_dump", *dump_arguments)
+
+    # The dump blocks in the first table's rows until its output is read.
+    dump = start_program(context, "pg_dump", *dump_arguments, stdout=subprocess.PIPE, text=True)
+    wait_for_backends(database, "query LIKE 'COPY public.archive%' AND xact_start IS NOT NULL", 1)
+    clients, path = start_requests(
+        context, database, database.reads_uri, queries, lambda query: encode_statement(query) + SYNC
+    )
+    count_query = "SELECT pg_stat_get_autoanalyze_count('events'::regclass)"
+    for _ in range(2):
+        database.require_swap()
+        previous_count = run_query(database.writes_uri, count_query)
+        run_query(database.writes_uri, "INSERT INTO events SELECT id, md5(id::text) FROM generate_series(1, 1000) id")
+        is_analyzed = wait_until(lambda count=previous_count: run_query(database.writes_uri, count_query) != count, 60)
+        require_condition(is_analyzed, "autovacuum has not analyzed the table events after 60 s")
+        run_query(database.writes_uri, *ROUTINE_STATEMENTS)
+    path.touch()
+    assert_equal("responses of the reports", [client.receive_responses() for client in clients], expected)
+    assert_true(dump.communicate(timeout=60)[0] == expected_dump, f"the dump differs, with exit code {dump.returncode}")
+
+
+@define_case(timeout_seconds=240)
+def check_reply_is_refused_after_ddl_beside_routine_work(context):
+    """Trigger: a swap and then each kind of DDL, in one transaction with routine work in a random order. Control: no swap."""
+    schema = f"""{CREATE_ROLES}; CREATE TYPE status AS ENUM ('open'); CREATE SEQUENCE numbers;
+        CREATE TABLE orders (id int); CREATE TABLE dropped (); CREATE TABLE staging ()"""
+    database = Database(context, WAIT_FUNCTION, schema, cluster_flags=FAST_STORAGE_FLAGS)
+    temporary_table = "CREATE TEMPORARY TABLE batch (id int)"
+    changes = [
+        ("CREATE TABLE created ()", temporary_table, "COMMIT"),
+        ("DROP TABLE dropped", temporary_table, "COMMIT"),
+        ("ALTER TYPE status ADD VALUE 'paid'", temporary_table, "COMMIT"),
+        ("ALTER SEQUENCE numbers OWNED BY orders.id", temporary_table, "COMMIT"),
+        ("DO 'BEGIN GRANT SELECT ON orders TO clerk; END'", "ANALYZE orders", "COMMIT"),
+        ("ALTER TABLE orders ENABLE ROW LEVEL SECURITY", "TRUNCATE staging", "COMMIT"),
+        ("UPDATE pg_class SET relacl = NULL WHERE relname = 'orders'", "ANALYZE staging", "COMMIT"),
+        ("REVOKE manager FROM clerk", "ANALYZE orders", "PREPARE TRANSACTION 'change'", "COMMIT PREPARED 'change'"),
+    ]
+    generator = random.Random(1)
+    for change, routine_work, *endings in changes:
+        (client,), path = start_requests(context, database, database.reads_uri, ["SELECT {}"])
+        database.require_swap()
+        run_query(database.writes_uri, "BEGIN", *generator.sample([change, routine_work], 2), *endings)
+        path.touch()
+        expected = "E:40001" if context.should_inject_fault else "D:1"
+        assert_equal(f"first response after {change=}", client.receive_responses()[0], expected)
+
+
+def assert_no_reply_is_outdated(context, is_direct):
+    """Each kind of reply would show that a role can still be set, after a REVOKE on the new server. No error is logged."""
+    function = (
+        "CREATE FUNCTION get_role(int) RETURNS text SET role = manager LANGUAGE plpgsql AS 'BEGIN RETURN user; END'"
+    )
+    database = Database(context, WAIT_FUNCTION, CREATE_ROLES, function, cluster_flags=FAST_STORAGE_FLAGS)
+    cluster, compute = database.cluster, database.cluster.get_compute("shop/main")
+    queries = [
+        "SELECT get_role({})",
+        "COPY (SELECT get_role({})) TO STDOUT",
+        "SELECT get_role({})::int",
+        "DO $$ DECLARE name text; BEGIN SELECT get_role({}) INTO name; RAISE NOTICE '%', name; END $$",
+        "DO $$ BEGIN PERFORM set_config('role', repeat('manager', {}), false); END $$",
+    ]
+    # The last two cache the catalogs' pages.
+    settings = [
+        "SET log_min_messages = panic",
+        "SET SESSION AUTHORIZATION clerk",
+        queries[3].format(1),
+        "SELECT repeat('1', 1)::int",
+    ]
+    uri = compute["direct_uri"] if is_direct else database.reads_uri
+    clients, path = start_requests(context, database, uri, queries, settings=settings)
+    if not is_direct:
+        database.require_swap()
+    elif context.should_inject_fault:
+        send_signal(cluster.list_processes(compute["node"])[:1], signal.SIGSTOP)
+        cluster.wait_for_compute("shop/main", compute["pid"])
+    run_query(database.writes_uri, "REVOKE manager FROM clerk")
+    path.touch()
+    refusal = ["FATAL:57P01", "closed"] if is_direct else ["E:40001", "Z:I"]
+    for client, query in zip(clients, queries, strict=True):
+        # A notice would end the list early. `CopyOutResponse` was buffered before the wait.
+        responses = [response for response in client.receive_responses(b"NZ") if response != "H"]
+        assert_equal(
+            f"responses to {query=}", responses, refusal if context.should_inject_fault else ["E:42501", "Z:I"]
+        )
+        if not is_direct:
+            assert_equal(f"role after {query=}", list_rows(client.run_query("SELECT user")), ["clerk"])
+
+
+@define_case(timeout_seconds=120)
+def check_no_reply_is_outdated_after_swap(context):
+    """Trigger: a swap during requests on `reads`. Control: no swap."""
+    assert_no_reply_is_outdated(context, is_direct=False)
+
+
+@define_case(timeout_seconds=200)
+def check_no_direct_reply_is_outdated_after_failover(context):
+    """Trigger: the compute agent is paused, and its server is replaced, during direct requests. Control: no pause."""
+    assert_no_reply_is_outdated(context, is_direct=True)
