@@ -25,6 +25,7 @@ use crate::isolation::{PortAllocator, UserAllocator};
 use crate::local_versions::VersionRegistry;
 use crate::metrics::Metrics;
 use crate::primary::Primary;
+use crate::retransmission::{SETTINGS_DIRECTORY, check_retransmission_limit};
 use crate::role::Assignment;
 use crate::server_factory::{ServerFactory, ServerSpec};
 use crate::server_logs::ServerLogs;
@@ -63,6 +64,9 @@ async fn delete_previous_statuses(context: &NodeContext) -> Result<()> {
 
 impl Agent {
     pub async fn start(context: NodeContext, listen_address: IpAddr, config: Config) -> Result<Arc<Self>> {
+        if !listen_address.is_loopback() {
+            check_retransmission_limit(SETTINGS_DIRECTORY.as_ref())?;
+        }
         // Without TLS the agent is on loopback, possibly in a container that has few user IDs, and its servers share one.
         let users = context.tls.is_some().then(UserAllocator::new);
         let directories = Arc::new(DirectoryAllocator::new(context.data_directory.join("servers"), users)?);

@@ -60,6 +60,7 @@ mod processes;
 mod records;
 mod required_settings;
 mod retirement;
+mod retransmission;
 mod role;
 mod routes;
 mod segment_reader;
