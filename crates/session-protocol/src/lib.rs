@@ -26,7 +26,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 pub use state::{
     BlockingReason, OpenTransaction, PreparedStatement, RelationLock, RestartableTransaction, SequenceValues,
-    SessionState, Setting, StateChange, TypeDescription, UncommittedSetting,
+    SessionState, Setting, ShareLocks, StateChange, TypeDescription, UncommittedSetting,
 };
 pub use ticket::Ticket;
 

@@ -84,6 +84,10 @@ pub struct RelationLock {
     pub relation: u32,
 }
 
+/// Each lock with the number of savepoints that precede it. An `Arc` of a sized type compares its pointers first, so an
+/// unchanged list is neither copied nor compared.
+pub type ShareLocks = Arc<Vec<(RelationLock, u32)>>;
+
 /// A setting that the open transaction has set or reset.
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct UncommittedSetting {
@@ -107,8 +111,7 @@ pub struct RestartableTransaction {
     pub assigned_modes: Vec<CString>,
     /// When its `transaction_timeout` expires.
     pub timeout_time: Option<i64>,
-    /// Each with the number of savepoints that precede it.
-    pub locks: Vec<(RelationLock, u32)>,
+    pub locks: ShareLocks,
     /// They precede the first savepoint.
     pub settings: Vec<UncommittedSetting>,
     /// The names are ASCII, and the outermost is first.

@@ -59,7 +59,7 @@ thread_local! {
 }
 
 /// Returns `None` outside a transaction, and in one that has aborted.
-fn get_local_transaction_id() -> Option<NonZeroU32> {
+pub fn get_local_transaction_id() -> Option<NonZeroU32> {
     // SAFETY: a process that serves a client has an entry, and only it writes this field.
     NonZeroU32::new(unsafe { sys::MyProc.byte_add(sys::LOCAL_TRANSACTION_OFFSET).cast::<u32>().read() })
 }

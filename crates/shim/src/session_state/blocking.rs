@@ -9,7 +9,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use branchline_session_protocol::BlockingReason;
 
 use super::sys::{self, config_generic};
-use super::{cursors, locks};
+use super::{cursors, lock_summary};
 
 static PERMANENT_REASON: OnceLock<BlockingReason> = OnceLock::new();
 static HAS_CHANGED_OBJECTS: AtomicBool = AtomicBool::new(false);
@@ -66,7 +66,7 @@ pub fn record_access(access: sys::ObjectAccessType, object: sys::Oid) {
 pub fn find_reason() -> Option<BlockingReason> {
     let conditions = [
         (has_temporary_objects(), BlockingReason::TemporaryObjects),
-        (locks::has_advisory_locks(), BlockingReason::AdvisoryLocks),
+        (lock_summary::has_advisory_locks(), BlockingReason::AdvisoryLocks),
         (cursors::has_held_cursors(), BlockingReason::HeldCursors),
     ];
     let transient_reason = conditions.into_iter().find_map(|(is_met, reason)| is_met.then_some(reason));

@@ -4,7 +4,6 @@
 //! again, and a transaction that arrives later fails if one of its tables has changed.
 
 use std::cell::RefCell;
-use std::collections::HashMap;
 use std::ffi::{c_int, c_void};
 use std::sync::Once;
 
@@ -16,7 +15,7 @@ use crate::errors::{FEATURE_NOT_SUPPORTED, SERIALIZATION_FAILURE, raise_error};
 use crate::postgres::read_global;
 use crate::startup::find_server;
 
-static LOCAL_LOCKS: HashTable = HashTable::new(c"LOCALLOCK hash");
+pub(super) static LOCAL_LOCKS: HashTable = HashTable::new(c"LOCALLOCK hash");
 thread_local!(static TRANSFERRED_LOCKS: RefCell<Vec<RelationLock>> = const { RefCell::new(Vec::new()) });
 
 pub fn install_callback() {
@@ -24,14 +23,13 @@ pub fn install_callback() {
     unsafe { sys::RegisterXactCallback(Some(record_changed_relations), std::ptr::null_mut()) };
 }
 
-fn iterate_held_entries() -> impl Iterator<Item = *mut LOCALLOCKTAG> {
-    let entries = LOCAL_LOCKS.list_entries::<LOCALLOCKTAG>().into_iter();
-    // SAFETY: each entry is a live `LOCALLOCK`. A request that has failed leaves one with a count of zero.
-    entries.filter(|entry| unsafe { entry.byte_add(sys::LOCK_COUNT_OFFSET).cast::<i64>().read() } > 0)
+pub(super) fn is_held(entry: *mut LOCALLOCKTAG) -> bool {
+    // SAFETY: the entry is a live `LOCALLOCK`. A request that has failed leaves one with a count of zero.
+    unsafe { entry.byte_add(sys::LOCK_COUNT_OFFSET).cast::<i64>().read() > 0 }
 }
 
 /// Returns the lock with its mode, or `None` if it is not on a relation.
-fn read_lock(entry: *mut LOCALLOCKTAG) -> Option<(RelationLock, c_int)> {
+pub(super) fn read_lock(entry: *mut LOCALLOCKTAG) -> Option<(RelationLock, c_int)> {
     // SAFETY: the entry is live, and starts with a `LOCKTAG`.
     unsafe {
         let database = LOCKTAG::locktag_field1.read_value(entry.cast());
@@ -42,11 +40,11 @@ fn read_lock(entry: *mut LOCALLOCKTAG) -> Option<(RelationLock, c_int)> {
 }
 
 fn iterate_locks() -> impl Iterator<Item = Option<(RelationLock, c_int)>> {
-    iterate_held_entries().map(read_lock)
+    LOCAL_LOCKS.list_entries().into_iter().filter(|&entry| is_held(entry)).map(read_lock)
 }
 
 /// Yields `owner`, unless it is null, and then its ancestors.
-fn iterate_owners(owner: *mut ResourceOwnerData) -> impl Iterator<Item = *mut ResourceOwnerData> {
+pub(super) fn iterate_owners(owner: *mut ResourceOwnerData) -> impl Iterator<Item = *mut ResourceOwnerData> {
     let convert_link = |owner: *mut ResourceOwnerData| (!owner.is_null()).then_some(owner);
     std::iter::successors(convert_link(owner), move |&owner| {
         // SAFETY: the parent of a live owner is null or live.
@@ -55,23 +53,11 @@ fn iterate_owners(owner: *mut ResourceOwnerData) -> impl Iterator<Item = *mut Re
 }
 
 /// Returns the owners of the transaction and of its subtransactions, the outermost first.
-fn list_transaction_owners() -> Vec<*mut ResourceOwnerData> {
+pub(super) fn list_transaction_owners() -> Vec<*mut ResourceOwnerData> {
     // SAFETY: it is a plain variable of this process.
     let mut owners: Vec<_> = iterate_owners(unsafe { sys::CurTransactionResourceOwner }).collect();
     owners.reverse();
     owners
-}
-
-/// Returns each lock with the number of savepoints that precede it, or `None` if the process has a lock of any other kind.
-pub fn list_share_locks() -> Option<Vec<(RelationLock, u32)>> {
-    let levels: HashMap<_, _> = list_transaction_owners().into_iter().zip(0..).collect();
-    let read_entry = |entry: *mut LOCALLOCKTAG| {
-        let (lock, _) = read_lock(entry).filter(|(_, mode)| *mode == sys::AccessShareLock)?;
-        // SAFETY: a held lock has an owner, and the first is the outermost. It can be a portal's, or null for the session.
-        let owner = unsafe { **entry.byte_add(sys::LOCK_OWNERS_OFFSET).cast::<*const *mut ResourceOwnerData>() };
-        Some((lock, iterate_owners(owner).find_map(|owner| levels.get(&owner).copied()).unwrap_or(0)))
-    };
-    iterate_held_entries().map(read_entry).collect()
 }
 
 /// Returns the relations on which this process has a `ROW EXCLUSIVE` lock.
@@ -80,11 +66,6 @@ pub fn list_write_locks() -> Vec<sys::Oid> {
     LOCAL_LOCKS.get_table();
     let write_locks = iterate_locks().flatten().filter(|(_, mode)| *mode == sys::RowExclusiveLock);
     write_locks.map(|(lock, _)| lock.relation).collect()
-}
-
-/// No transaction that has written may be open.
-pub fn has_advisory_locks() -> bool {
-    LOCAL_LOCKS.count_entries() > 0 && iterate_locks().any(|lock| lock.is_none())
 }
 
 extern "C" fn record_changed_relations(event: sys::XactEvent, _: *mut c_void) {
@@ -183,6 +164,7 @@ pub fn replace_transferred_locks(locks: &[RelationLock], is_awaited: bool) {
     static REGISTRATION: Once = Once::new();
     // SAFETY: the callback ignores its arguments.
     REGISTRATION.call_once(|| unsafe { sys::before_shmem_exit(Some(release_at_exit), 0) });
+    super::lock_summary::discard_summary();
     acquire_locks(locks, true);
     TRANSFERRED_LOCKS.replace(locks.to_vec()).into_iter().for_each(|lock| release_lock(lock, true));
     if let Some(server) = find_server().filter(|_| is_awaited) {

@@ -11,6 +11,7 @@ mod channels;
 mod cursors;
 pub mod hash_table;
 mod libraries;
+mod lock_summary;
 mod locks;
 mod output;
 mod sequences;

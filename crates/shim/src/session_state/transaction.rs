@@ -8,7 +8,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use branchline_session_protocol::{OpenTransaction, RestartableTransaction, SessionState, Setting};
 
 use super::sys::{self, TransactionStmt};
-use super::{blocking, cursors, libraries, locks, output, settings, statements, type_names};
+use super::{blocking, cursors, libraries, lock_summary, locks, output, settings, statements, type_names};
 use crate::admission::{admit_moved_transaction, is_admitted, is_read_only_endpoint};
 use crate::errors::{ADMIN_SHUTDOWN, raise_error};
 use crate::postgres::{borrow_text, has_transaction_id};
@@ -102,8 +102,10 @@ pub unsafe fn record_savepoint_command(statement: *mut TransactionStmt) {
     };
     SAVEPOINTS.with_borrow_mut(|names| match (kind, names.iter().rposition(|found| found == name)) {
         (sys::TRANS_STMT_SAVEPOINT, _) => names.push(name.to_vec()),
-        (sys::TRANS_STMT_RELEASE, Some(index)) => names.truncate(index),
-        (sys::TRANS_STMT_ROLLBACK_TO, Some(index)) => names.truncate(index + 1),
+        (sys::TRANS_STMT_RELEASE | sys::TRANS_STMT_ROLLBACK_TO, Some(index)) => {
+            names.truncate(index + usize::from(kind == sys::TRANS_STMT_ROLLBACK_TO));
+            lock_summary::record_savepoint_end(index);
+        }
         _ => {}
     });
 }
@@ -134,7 +136,7 @@ pub fn record_function_call(function: sys::Oid) {
 
 /// `status` is the body of `ReadyForQuery`. `last_state` has the settings from before the transaction.
 pub fn classify_transaction(status: &[u8], last_state: &SessionState) -> Option<OpenTransaction> {
-    let is_unlocked_reader = || is_read_only_endpoint() && !locks::has_advisory_locks();
+    let is_unlocked_reader = || is_read_only_endpoint() && !lock_summary::has_advisory_locks();
     match status {
         b"I" => None,
         // After `ROLLBACK TO`, it would need a new snapshot.
@@ -146,7 +148,7 @@ pub fn classify_transaction(status: &[u8], last_state: &SessionState) -> Option<
             let may_write_later =
                 || settings::has_nested_access_mode() && !crate::release::is_released_snapshot_reader();
             let has_no_effects =
-                || !MAY_HAVE_EFFECTS.load(Relaxed) && !may_write_later() && locks::list_share_locks().is_some();
+                || !MAY_HAVE_EFFECTS.load(Relaxed) && !may_write_later() && lock_summary::list_share_locks().is_some();
             // SAFETY: it is a plain variable of this process.
             (unsafe { sys::XactReadOnly } && (is_unlocked_reader() || has_no_effects()))
                 .then_some(OpenTransaction::FixedSnapshot)
@@ -182,7 +184,7 @@ fn describe_restart(last_state: &SessionState) -> Option<RestartableTransaction>
             assigned_modes: settings::list_assigned_modes(),
             timeout_time: sys::get_timeout_active(sys::TRANSACTION_TIMEOUT)
                 .then(|| sys::get_timeout_finish_time(sys::TRANSACTION_TIMEOUT)),
-            locks: locks::list_share_locks()?,
+            locks: lock_summary::list_share_locks()?,
             settings: if has_changed_settings { settings::list_uncommitted_settings()? } else { Vec::new() },
             savepoints: list_savepoints()?,
         }
