@@ -13,6 +13,8 @@ which the two agents carry. The new server tracks three parts of its catalogs: e
 lease to end. Without a lease, the statement fails with 40001. That includes a new server that was restarted or replaced, or is silent for 5 s.
 Transactions with a fixed snapshot, such as `pg_dump`'s, are exempt, because they need the catalogs that match it.
 
+[One check of all replies](reply-check.md) has since replaced the wrappers.
+
 Rejected:
 
 - Refusing every look-up after the switch. It would fail each catalog query that happens to run at a swap, and each report whose
@@ -28,5 +30,4 @@ server. A JIT-compiled cast calls the input function directly, so an absent labe
 A look-up also fails after unrelated DDL in its part, which for `to_regclass` includes a temporary table. A JIT plan is compiled
 only up to its first look-up function. Nothing was timed.
 
-**Tests.** `running_statement_reads_no_stale_catalog_after_swap`, `catalog_lookup_spans_swap_unless_its_catalog_changes` and
-`change_waits_until_the_lease_of_its_part_has_ended`.
+**Tests.** `running_statement_reads_no_stale_catalog_after_swap` and `catalog_lookup_spans_swap_unless_its_catalog_changes`.

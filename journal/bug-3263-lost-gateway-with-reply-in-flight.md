@@ -13,7 +13,8 @@ transaction, the swap succeeded after 75 s.
 |The agent polls `/proc/net/tcp`, and signals the backend|It works on every kernel, but a wrong match of a socket and a process would end a healthy transaction. It was not built|
 
 **Limit.** The option needs Linux 6.15. On an older kernel the locks stay for 15 minutes, as on a stock server, unless
-`net.ipv4.tcp_retries2` is lowered. `swap --force` ends the transaction. The case fails there.
+`net.ipv4.tcp_retries2` is lowered. So an agent that listens off loopback refuses to start there unless it is at most 7. A warning
+would be read only after the incident.
 
 **Cost.** One system call for each login. A network outage of over 72 s now ends a connection with a reply in flight, as it ended an idle one.
 

@@ -7,8 +7,7 @@ succeeded after the new server had acknowledged the `REVOKE`.
 
 **Fix.** A change of `role` or `session_authorization` needs the successor's catalog lease for roles, as `pg_has_role` does.
 
-**Limit.** A function's own `SET role` clause uses the old memberships, where one server gives 42501.
-`function_clause_sets_no_revoked_role_after_swap` is an expected failure.
+**Limit.** A function's own `SET role` clause still used the old memberships, until [one check of all replies](reply-check.md) replaced this fix.
 
 **Cost.** Such a request fails with 40001 after any DDL of roles or databases on the new server. A plan with `set_config` is not JIT-compiled.
 

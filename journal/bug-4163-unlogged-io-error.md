@@ -6,8 +6,8 @@
 
 **Fix.** The filter of outgoing messages corrects an I/O error whose cause the hook has not taken, for a cancellation and for a fenced server.
 
-**Limit.** With that setting, a direct connection's catalog error still does not wait for the lease. That was read, and not reproduced:
-in one attempt with a paused agent and a failover, a request that named a new table got 57P01, with and without the setting.
+**Limit.** With that setting, a direct connection's catalog error did not wait for the lease, until [that filter checked all replies](reply-check.md).
+The filter also took its own 57014 for a refusal, and made it 08007 after a commit. It now does so only for a 57014 that the shim has raised.
 
 **Cost.** None.
 

@@ -32,12 +32,31 @@ Reports stream their results: JDBC's fetch size, psycopg's named cursors, and as
 
 |Option|Verdict|
 |---|---|
-|Stay on the old server until the cursors close|Not built. A query between two fetches would fail|
+|Stay on the old server until the cursors close|Only as a fallback. A query between two fetches fails|
 |Materialize and copy the rows|Not built. The cost has no bound|
-|**Keep both backends, and choose one for each batch**|Chosen. A cursor's snapshot precedes the switch, so the old server is correct for it|
+|Keep both backends, and choose one for each batch|Built, and removed; 204a753 has it. See below|
+|**Wait for the cursor, unless the transaction has a fixed snapshot**|Chosen. A transaction has one backend at a time|
 
-The gateway parses only the cursor's name. A wrong choice is an error and never a stale row, because the old server refuses
-every snapshot that is not a cursor's. A volatile function inside a cursor takes new snapshots, so it still blocks.
+With two backends, the gateway parsed each batch for a cursor's name, and kept the two sessions in step. Eight bugs followed, and each fix
+synchronized one more piece of state:
+
+|Bug|Symptom|What was tried|
+|---|---|---|
+|110|A replaced unnamed statement ran, a cancel request missed a `FETCH`, and long or non-ASCII names were not found|Closing statements before each batch, at one more round trip; waiting for such names. A function's `FETCH` stayed broken, because its statement needs both servers|
+|1023|A running request left a cursor beside a savepoint or a volatile function, and got 40001|More parsing, and a message with which the backend announced such a function|
+|2062, 2264|A cursor's `set_config` was lost; loading a library then closed cursors|Comparing the settings of both backends|
+|2122|Both servers generated the same cursor name|Placeholder portals|
+|4121, 4202, 4203|A `Close`, `CLOSE ALL` or savepoint in a cursor's batch missed one server|Repeating `Close`, which caused 4203 and left five cases open|
+
+Waiting costs a swap the duration of a `READ COMMITTED` report with a cursor, as it always did on `writes`. Two details remain:
+
+- The backend reports a cursor only with its answer, so the gateway predicts one for a running request: from a portal's name, a row limit,
+  or the keywords of `DECLARE CURSOR`. An announcement by the backend would race with the switch. A cursor that a function opens is not
+  predicted, and then the fallback applies.
+- A drain assumed that no transaction of `reads` blocks it for over 10 ms, and so held them only in the pause. A connection now remembers
+  which of its first statements led to a blocking transaction, and those are held by their real duration.
+
+The cases in `reproductions/sessions/cursors.py` compare the requests of all these bugs with stock PostgreSQL.
 
 ## Requests in transit
 

@@ -47,3 +47,14 @@ installation has no PL/Python; the test uses a renamed copy of PL/pgSQL.
   can take a value whose WAL record another open transaction has not flushed. Its commit now flushes the sequence's page LSN.
 
 The cost of a report for each transaction was not measured.
+
+## Many locks
+
+Each report of a transaction that has only read listed its locks (bug 2127). With 10,000 of them, `SELECT 1` took 0.7-4.1 ms instead of
+0.06-0.13 ms, and `pg_dump` of 5,000 empty tables took 8.6 s through a gateway and 1.5 s directly.
+
+The backend now keeps the result of its last scan. An equal number of locks does not prove it current, because one request can release
+a lock and take another. So it is also discarded at a `RELEASE` or `ROLLBACK TO` that affects a lock, and an advisory lock is looked up by
+its key. `random_transactions_keep_locks_of_stock_across_swap` compares the moved locks with those of stock PostgreSQL.
+
+A statement that does change the set of locks still scans and reports all of them. PostgreSQL has no hook that names a new lock.
