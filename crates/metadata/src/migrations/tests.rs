@@ -11,7 +11,7 @@ use serde_json::json;
 use super::conversion::format_table_key;
 use super::*;
 use crate::RecordKey;
-use crate::records::ComputeRecord;
+use crate::records::{ArchivingRecord, ComputeRecord, WalFile};
 use crate::store::{Condition, Entry, EventStream, Operation, Store};
 
 const BRANCH: BranchId = BranchId::new(DatabaseId(1), 1);
