@@ -689,7 +689,7 @@ def check_reused_role_name_gets_no_privileges_after_second_restore(context):
     run_query(uri, "DROP OWNED BY alex; DROP ROLE alex", "CREATE ROLE alex LOGIN PASSWORD 'other person'")
     if context.should_inject_fault:
         move_endpoints(cluster, "earlier")
-    move_endpoints(cluster, "later", "alex")
+    move_endpoints(cluster, "later", "alex" if context.should_inject_fault else None)
     assert_equal("roles that read salaries", list_table_readers(cluster.get_uri("shop", "writes"), ["alex"]), [])
 
 
@@ -697,7 +697,7 @@ def check_reused_role_name_gets_no_privileges_after_second_restore(context):
 def check_independently_created_roles_are_ambiguous(context):
     """Trigger: two siblings create a role with the same name, which also gets the same OID. Control: the names differ."""
     cluster = context.start_cluster(*FAST_STORAGE_FLAGS)
-    run_query(cluster.create_database("shop"), "CREATE TABLE salaries AS SELECT 1 AS amount")
+    run_query(cluster.create_database("shop", "--set=autovacuum=off"), "CREATE TABLE salaries AS SELECT 1 AS amount")
     uri, name = cluster.get_uri("shop", "writes"), "app" if context.should_inject_fault else "other"
     for branch in ("first", "second"):
         cluster.require_command("branch", "create", f"shop/{branch}")
