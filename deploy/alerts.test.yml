@@ -4,6 +4,9 @@ tests:
   - interval: 1m
     input_series:
       - { series: 'branchline_endpoint_available{database="shop", endpoint="writes"}', values: 1x9 0x90 }
+      - { series: branchline_etcd_alarm, values: 0x9 1x90 }
+      - { series: branchline_etcd_database_bytes, values: 1000000x9 2000000000x90 }
+      - { series: branchline_unknown_records, values: 0x9 1x90 }
       - { series: branchline_unreachable_nodes, values: 0x9 1x90 }
       - { series: branchline_log_degraded_epochs, values: 0x9 1x90 }
       - { series: branchline_log_journal_bytes, values: 10x9 60x90 }
@@ -28,12 +31,15 @@ tests:
           - { labels: '{alertname="CertificateExpiring"}', value: 1 }
           - { labels: '{alertname="CleanupFailing"}', value: 1 }
           - { labels: '{alertname="EndpointUnavailable"}', value: 1 }
+          - { labels: '{alertname="EtcdNearQuota"}', value: 1 }
+          - { labels: '{alertname="EtcdRefusesWrites"}', value: 1 }
           - { labels: '{alertname="LogRedundancyReduced"}', value: 1 }
           - { labels: '{alertname="NodeUnreachable"}', value: 1 }
           - { labels: '{alertname="RestoresAtRisk"}', value: 1 }
           - { labels: '{alertname="ScheduledJobsPaused"}', value: 1 }
           - { labels: '{alertname="SlowRestoreExpected"}', value: 1 }
           - { labels: '{alertname="StandbyNotReady"}', value: 1 }
+          - { labels: '{alertname="UnknownRecords"}', value: 1 }
           - { labels: '{alertname="WritesThrottled"}', value: 1 }
   - interval: 1m
     input_series:

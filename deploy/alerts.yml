@@ -10,6 +10,18 @@ groups:
         expr: absent(branchline_unreachable_nodes)
         for: 1m
         labels: { severity: page }
+      - alert: EtcdRefusesWrites
+        expr: max(branchline_etcd_alarm) > 0
+        labels: { severity: page }
+      - alert: EtcdNearQuota
+        # Three quarters of etcd's default quota-backend-bytes.
+        expr: max(branchline_etcd_database_bytes) > 1.5 * 1024 ^ 3
+        for: 10m
+        labels: { severity: ticket }
+      - alert: UnknownRecords
+        expr: max(branchline_unknown_records) > 0
+        for: 1m
+        labels: { severity: page }
       - alert: NodeUnreachable
         expr: min(branchline_unreachable_nodes) > 0
         for: 5m

@@ -4,8 +4,10 @@
 
 **Cause.** The node had opened its ports, and then waited for etcd without a timeout. Clients skip only a closed port at once.
 
-**Fix.** A node that has opened its ports retries each step for 10 s, and then exits. Its next start waits with closed ports.
+**First fix.** A node that had opened its ports retried each step for 10 s, and then exited. Of 140 nodes that started together on six
+cores, 73 exited.
 
-**Cost.** Logins are still delayed for those 10 s. In a local cluster, such a node must be started again.
+**Fix.** A node binds its ports at once, listens only when its service can answer, and waits for etcd without a limit. The gateway at first
+registered its socket with Tokio before `listen`. Tokio kept the hangup event of that state, and `accept` then spun without yielding.
 
-**Test.** `gateway_that_loses_etcd_during_its_start_stops_delaying_logins`.
+**Tests.** `gateway_that_loses_etcd_during_its_start_stops_delaying_logins` and `starting_node_outlasts_stalled_etcd`.

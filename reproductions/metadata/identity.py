@@ -784,43 +784,56 @@ def check_paused_nodes_refuse_old_etcd_that_a_new_controller_used(context):
     assert_equal("acknowledged rows", wait_for_query(uri, COUNT_ORDERS, 60), [(2000,)])
 
 
-@define_case(timeout_seconds=300)
-def check_old_etcd_is_refused_after_a_paused_controller_ran_alone(context):
-    """Backups fail, and one of two controllers pauses for over 10 s. It resumes alone, and serves commands.
-
-    Trigger: etcd has a disk from the beginning of the pause. Control: it keeps its disk.
-    """
+def resume_controller_alone(context, sleep_seconds):
+    """Backups fail, and controller-2 pauses without a connection to etcd. It resumes alone, and writes."""
     cluster, uri = start_database(context, cluster_flags=("--controllers", "2"))
     proxy = cluster.start_proxy("http", "object-store-1", cluster.list_nodes("controller", "log-server"))
     proxy.set_rules(FAILING_BACKUPS)
     processes = cluster.list_processes("controller-2")
     send_signal(processes, signal.SIGSTOP)
+    pause_time = time.monotonic()
     context.callback(send_signal, processes, signal.SIGCONT)
-    time.sleep(1)
+    # The restart closes controller-2's connections, so its socket buffers get no revision that the copy lacks.
+    cluster.kill_node("etcd-1")
+    cluster.start_node("etcd-1")
     roll_back_etcd = copy_node_directories(context, cluster, ["etcd-1"])
-    time.sleep(10)
+    time.sleep(sleep_seconds)
     commit_in_new_epoch(cluster, uri)
     kill_nodes_together(cluster, set(cluster.list_nodes("etcd", *SERVICE_ROLES)) - {"controller-2"})
     if context.should_inject_fault:
         roll_back_etcd()
     cluster.start_node("etcd-1")
-    send_signal(processes, signal.SIGCONT)
 
     def read_revision(name):
         return json.loads((cluster.get_data_directory(name) / "etcd-position").read_text())["revision"]
 
     known_revision, indexes = max(map(read_revision, cluster.list_nodes(*SERVICE_ROLES))), itertools.count()
+    require_condition(read_revision("controller-2") < known_revision, f"controller-2 has seen {known_revision=}")
+    send_signal(processes, signal.SIGCONT)
+    pause_seconds = round(time.monotonic() - pause_time, 1)
+    require_condition(sleep_seconds > 0 or pause_seconds < 9, f"{pause_seconds=} is not below 9")
     while read_revision("controller-2") <= known_revision:
-        result = cluster.run_command("token", "create", f"client-{next(indexes)}", "--scope", "read")
-        if result.exit_code != 0:
-            break  # The controller can notice the rollback by itself, from a response that arrived during its pause.
-    else:
-        result = cluster.run_command("cluster", "up")
-    if result.exit_code != 0:
-        assert_true(context.should_inject_fault and ROLLBACK_TEXT in str(result.value), f"last command: {result}")
+        cluster.require_command("token", "create", f"client-{next(indexes)}", "--scope", "read")
+    start = cluster.run_command("cluster", "up")
+    if start.exit_code != 0:
+        assert_true(ROLLBACK_TEXT in str(start.value), f"cluster up: {start}")
         lose_and_restore_etcd(cluster)
-    assert_equal("acknowledged rows", wait_for_query(uri, COUNT_ORDERS, 60), [(2000,)])
-    return f"token_count={next(indexes)}"
+    rows = wait_for_query(uri, COUNT_ORDERS, 60)
+    assert_equal(f"acknowledged rows, with {pause_seconds=} and cluster up: {start}", rows, [(2000,)])
+    assert_equal("cluster up was refused", start.exit_code != 0, context.should_inject_fault)
+    return f"token_count={next(indexes)} {pause_seconds=}"
+
+
+@define_case(timeout_seconds=300)
+def check_old_etcd_is_refused_after_long_controller_pause(context):
+    """Trigger: etcd has a disk from the beginning of a pause of over 10 s. Control: it keeps its disk."""
+    return resume_controller_alone(context, sleep_seconds=11)
+
+
+@define_case(timeout_seconds=300)
+def check_old_etcd_is_refused_after_short_controller_pause(context):
+    """Trigger: etcd has a disk from the beginning of a pause of under 9 s. Control: it keeps its disk."""
+    return resume_controller_alone(context, sleep_seconds=0)
 
 
 def replace_running_node(context, role):

@@ -49,7 +49,7 @@ pub struct Agent {
 /// Deletes the statuses that earlier processes of this node have reported.
 async fn delete_previous_statuses(context: &NodeContext) -> Result<()> {
     let metadata = &context.metadata;
-    for status in metadata.list_records::<ComputeStatusRecord>(&()).await? {
+    for status in metadata.list_known_records::<ComputeStatusRecord>(&()).await? {
         // A late deletion must not remove this process's status of the same compute.
         let mut current = Some(status).filter(|status| status.node == context.name);
         while let Some(status) = current {

@@ -5,6 +5,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::SystemTime;
 
+use branchline_metadata::records::POSTGRES_MAJOR_VERSION;
 use branchline_redo::{SELF_TEST_SQL, check_self_test_wal};
 use branchline_runtime::{PostgresInstallation, install_postgres, run_command};
 use branchline_shim_launcher::check_imports;
@@ -14,7 +15,6 @@ use crate::blocking::run_blocking;
 use crate::confinement::DATA_DIRECTORY_ALIAS;
 use crate::directory::{DirectoryAllocator, ServerDirectory};
 
-pub const SUPPORTED_MAJOR_VERSION: &str = "18";
 const SCRIPT_PATH: &str = "../self-test.sql";
 
 pub struct Installations {
@@ -90,7 +90,7 @@ fn run_redo_self_test(installation: &PostgresInstallation, directory: &ServerDir
 /// `description` is like `postgres (PostgreSQL) 18.6 (Debian 18.6-1)`.
 fn check_major_version(description: &str) -> Result<()> {
     match description.split_whitespace().nth(2).and_then(|version| version.split_once('.')) {
-        Some((SUPPORTED_MAJOR_VERSION, _)) => Ok(()),
-        _ => Err(Error::refused(format!("{:?} is not a release of {SUPPORTED_MAJOR_VERSION}", description.trim()))),
+        Some((major_version, _)) if major_version.parse() == Ok(POSTGRES_MAJOR_VERSION) => Ok(()),
+        _ => Err(Error::refused(format!("{:?} is not a release of {POSTGRES_MAJOR_VERSION}", description.trim()))),
     }
 }

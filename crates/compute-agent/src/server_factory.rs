@@ -110,6 +110,7 @@ impl ServerFactory {
         let metadata = &records.metadata;
         let wal_setup =
             WalSetup::prepare(metadata, branch, &database.settings, &mut state.cluster, read_lsn, is_standby).await?;
+        database.check_major_version()?;
         let routes = route_table.wait_for_routes(database.id, None).await;
         let default_cache_bytes = get_default_cache_bytes(&database, spec.compute.is_test_branch);
         let CacheSizes { shared_buffer_bytes, page_cache_bytes } =

@@ -110,6 +110,7 @@ pub fn build_database_record(controller: &Controller, options: &CreateDatabase) 
         settings: options.settings.clone(),
         access_rules: None,
         wal_segment_bytes: WAL_SEGMENT_BYTES,
+        postgres_major_version: POSTGRES_MAJOR_VERSION,
         superuser: "postgres".into(),
         superuser_password: passwords::generate_password(),
         password_rotation: None,

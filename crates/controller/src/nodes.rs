@@ -48,7 +48,7 @@ async fn sync_gateway(controller: &Controller, node: &NodeRecord) -> Result<usiz
 pub async fn drain_node(controller: &Controller, request: &RequestId, name: &str) -> Result<Versioned<NodeRecord>> {
     let build_transaction = || async {
         let node = find_node(controller, name).await?;
-        let mut peers = controller.metadata.list_records::<NodeRecord>(&()).await?;
+        let mut peers = controller.metadata.list_known_records::<NodeRecord>(&()).await?;
         peers.retain(|peer| peer.is_eligible_for(node.role) && peer.name != node.name);
         let peer_count = peers.len();
         let required_count = if node.role == NodeRole::LogServer { LOG_REPLICA_COUNT } else { 1 };
@@ -71,6 +71,12 @@ pub async fn drain_node(controller: &Controller, request: &RequestId, name: &str
         }
         if let count @ 1.. = sync_gateway(controller, &node).await? {
             return Err(Error::unavailable(format!("node {name} is still draining, with {count} connections")));
+        }
+        // A record that cannot be decoded may name the node.
+        match node.role {
+            NodeRole::LogServer => controller.log.get_logs().require_complete(&())?,
+            NodeRole::PageServer => controller.shard_maps.require_complete(&())?,
+            _ => {}
         }
         let mut count = placement::count_assignments(controller, node.role).get(&node.name).copied().unwrap_or(0);
         if count == 0 && node.role == NodeRole::ComputeAgent {

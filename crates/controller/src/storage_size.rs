@@ -89,8 +89,8 @@ pub async fn refresh_storage_sizes(controller: &Controller, is_leader: impl Fn()
 }
 
 async fn refresh_expired_sizes(controller: &Controller) -> Result<()> {
-    let sizes = controller.metadata.list_records::<StorageSizeRecord>(&()).await?;
-    let mut databases = controller.metadata.list_records::<DatabaseRecord>(&()).await?;
+    let sizes = controller.metadata.list_known_records::<StorageSizeRecord>(&()).await?;
+    let mut databases = controller.metadata.list_known_records::<DatabaseRecord>(&()).await?;
     for size in sizes {
         let expires_at = size.measured_at + VALIDITY_PER_OBJECT.mul_f64(size.object_count as f64);
         match databases.iter().position(|database| database.id == size.database) {

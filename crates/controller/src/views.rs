@@ -24,8 +24,8 @@ pub async fn build_database_summaries(
     prefix: &impl RecordKey,
 ) -> Result<Vec<api::DatabaseSummary>> {
     let (shard_maps, branch_names) = tokio::try_join!(
-        controller.metadata.list_records::<ShardMapRecord>(prefix),
-        controller.metadata.list_records::<BranchNameRecord>(prefix),
+        controller.metadata.list_known_records::<ShardMapRecord>(prefix),
+        controller.metadata.list_known_records::<BranchNameRecord>(prefix),
     )?;
     let shard_counts: HashMap<_, _> = shard_maps.iter().map(|map| (map.database, map.shards.len() as u32)).collect();
     let mut branch_counts = HashMap::new();
@@ -183,6 +183,8 @@ pub fn build_nodes(controller: &Controller, nodes: &[Versioned<NodeRecord>]) -> 
     let build_node = |node: &Versioned<NodeRecord>| {
         let counts =
             counts_by_role.entry(node.role).or_insert_with(|| placement::count_assignments(controller, node.role));
+        let has_etcd_alarm = node.role == NodeRole::Controller && controller.context.has_etcd_alarm();
+        let etcd_fault = has_etcd_alarm.then(|| "etcd refuses writes".to_owned());
         api::Node {
             name: node.name.to_string(),
             role: node.role.to_string(),
@@ -191,7 +193,7 @@ pub fn build_nodes(controller: &Controller, nodes: &[Versioned<NodeRecord>]) -> 
             failure_domain: node.failure_domain.clone(),
             reachable: node.is_reachable,
             draining: node.is_draining,
-            faults: node.faults.iter().map(ToString::to_string).collect(),
+            faults: node.faults.iter().map(ToString::to_string).chain(etcd_fault).collect(),
             assignment_count: counts.get(&node.name).copied().unwrap_or(0),
         }
     };

@@ -45,9 +45,7 @@ impl Gateway {
         listener: std::net::TcpListener,
         unix_listener: Option<UnixListener>,
     ) -> Result<()> {
-        listener.set_nonblocking(true)?;
-        let listener = TcpListener::from_std(listener)?;
-        socket2::SockRef::from(&listener).listen(i32::MAX)?;
+        let listener = branchline_node::start_listening(listener)?;
         let stop_token = CancellationToken::new();
         let _stop_guard = stop_token.drop_guard_ref();
         let threads = ThreadPool::start(&self.config, self.metrics.thread_migrations.clone(), &stop_token)?;

@@ -15,7 +15,7 @@ use object_store::{ObjectMeta, ObjectStore, ObjectStoreExt};
 use serde::{Deserialize, Serialize};
 
 const PREFIX: &str = "metadata";
-/// Version 2 differs only in that releases without metadata migrations refuse it.
+/// Version 1 had no `StoredValue::Bytes`.
 pub const FORMAT_VERSION: u32 = 2;
 
 /// Orders the states of etcd.
@@ -23,7 +23,7 @@ pub const FORMAT_VERSION: u32 = 2;
 pub struct Sequence {
     pub restore_count: u32,
     pub revision: Revision,
-    /// Deletions after `revision`. Their events carry no revision.
+    /// Deletions after `revision`.
     pub delete_count: u32,
 }
 
@@ -35,7 +35,28 @@ pub struct Backup {
     /// The full backup that `entries` modify, or `None` if this is one.
     pub base: Option<String>,
     /// etcd's keys and values. `None` deletes a key of the base.
-    pub entries: BTreeMap<String, Option<String>>,
+    pub entries: BTreeMap<String, Option<StoredValue>>,
+}
+
+/// The exact bytes of a value in etcd.
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(untagged)]
+pub enum StoredValue {
+    Text(String),
+    Bytes(Vec<u8>),
+}
+
+impl StoredValue {
+    pub fn new(bytes: Vec<u8>) -> Self {
+        String::from_utf8(bytes).map_or_else(|error| Self::Bytes(error.into_bytes()), Self::Text)
+    }
+
+    pub fn as_bytes(&self) -> &[u8] {
+        match self {
+            Self::Text(text) => text.as_bytes(),
+            Self::Bytes(bytes) => bytes,
+        }
+    }
 }
 
 impl Backup {

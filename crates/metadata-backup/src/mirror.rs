@@ -6,14 +6,12 @@ use branchline_metadata::records::{
     BackupConfirmationRecord, BackupRequestRecord, BranchNameRecord, ClusterRecord, DatabaseNameRecord, LeaderRecord,
 };
 use branchline_metadata::store::etcd_guard::LAST_CHANGE_KEY;
-use branchline_metadata::store::{Entry, Event};
-use branchline_metadata::{KEY_ROOT, Metadata, Revision, Transaction, Versioned, format_key};
+use branchline_metadata::store::{Entry, Event, Update};
+use branchline_metadata::{Revision, Transaction, Versioned, format_key};
 use branchline_types::{ClusterId, Error, Result, Timestamp};
-use futures::StreamExt;
 use object_store::path::Path;
-use parking_lot::Mutex;
 
-use crate::format::{Backup, FORMAT_VERSION, Sequence};
+use crate::format::{Backup, FORMAT_VERSION, Sequence, StoredValue};
 
 /// etcd's contents between two transactions, without the heartbeat, the keys from `LAST_CHANGE_KEY` down and the
 /// records of backup requests.
@@ -24,7 +22,7 @@ pub struct Mirror {
     cluster_revision: Revision,
     requested_revision: Revision,
     confirmation: Option<Versioned<BackupConfirmationRecord>>,
-    entries: BTreeMap<String, String>,
+    entries: BTreeMap<String, StoredValue>,
     pub sequence: Sequence,
     /// Keys that changed since the last full backup began.
     pub changed_keys: BTreeSet<String>,
@@ -33,13 +31,13 @@ pub struct Mirror {
 }
 
 impl Mirror {
-    fn apply_event(&mut self, event: Event) -> Result<()> {
+    fn apply_event(&mut self, event: Event) {
         let (key, value) = match event {
             Event::Put(entry) => {
                 (self.sequence.revision, self.sequence.delete_count) = (entry.revision, 0);
-                (entry.key, Some(String::from_utf8(entry.value).map_err(Error::corruption)?))
+                (entry.key, Some(StoredValue::new(entry.value)))
             }
-            Event::Delete { key } => {
+            Event::Delete { key, .. } => {
                 self.sequence.delete_count += 1;
                 (key, None)
             }
@@ -53,18 +51,18 @@ impl Mirror {
             self.requested_revision = self.requested_revision.max(self.sequence.revision);
         }
         if is_request {
-            return Ok(());
+            return;
         }
         if key == format_key::<BackupConfirmationRecord>(&()) {
-            let record = value.and_then(|value| serde_json::from_str(&value).ok());
+            let record = value.and_then(|value| serde_json::from_slice(value.as_bytes()).ok());
             self.confirmation = record.map(|value| Versioned { value, revision: self.sequence.revision });
-            return Ok(());
+            return;
         }
         if key.starts_with(LAST_CHANGE_KEY)
             || key == format_key::<LeaderRecord>(&())
             || self.entries.get(&key) == value.as_ref()
         {
-            return Ok(());
+            return;
         }
         match value {
             Some(value) => self.entries.insert(key.clone(), value),
@@ -72,6 +70,13 @@ impl Mirror {
         };
         self.changed_keys.insert(key);
         self.has_changed = true;
+    }
+
+    pub fn apply_update(&mut self, update: Update) -> Result<()> {
+        match update {
+            Update::Snapshot(entries, revision) => self.replace_entries(entries, revision)?,
+            Update::Events(events) => events.into_iter().for_each(|event| self.apply_event(event)),
+        }
         Ok(())
     }
 
@@ -89,9 +94,9 @@ impl Mirror {
         self.cluster_revision = cluster_entry.map_or(0, |entry| entry.revision);
         let is_deleted = |key: &&String| entries.binary_search_by(|entry| entry.key.cmp(key)).is_err();
         let deletions: Vec<_> =
-            self.entries.keys().filter(is_deleted).map(|key| Event::Delete { key: key.clone() }).collect();
+            self.entries.keys().filter(is_deleted).map(|key| Event::Delete { key: key.clone(), revision }).collect();
         for event in deletions.into_iter().chain(entries.into_iter().map(Event::Put)) {
-            self.apply_event(event)?;
+            self.apply_event(event);
         }
         self.sequence = Sequence { restore_count: cluster.restore_count, revision, delete_count: 0 };
         Ok(())
@@ -133,18 +138,4 @@ impl Mirror {
         let base = base.map(Path::to_string);
         Backup { format_version: FORMAT_VERSION, restore_count, created_at: Timestamp::now(), base, entries }
     }
-}
-
-/// Updates `mirror` until the watch ends, and calls `on_update` after each batch of etcd's transactions.
-pub async fn follow_etcd(metadata: &Metadata, mirror: &Mutex<Mirror>, on_update: impl Fn(&Mirror)) -> Result<()> {
-    let (entries, revision) = metadata.get_store().list_entries(KEY_ROOT).await?;
-    mirror.lock().replace_entries(entries, revision)?;
-    on_update(&mirror.lock());
-    let mut batches = metadata.get_store().watch_entries(KEY_ROOT, revision + 1).await?;
-    while let Some(events) = batches.next().await {
-        let mut mirror = mirror.lock();
-        events?.into_iter().try_for_each(|event| mirror.apply_event(event))?;
-        on_update(&mirror);
-    }
-    Ok(())
 }

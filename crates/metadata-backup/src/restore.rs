@@ -1,18 +1,18 @@
 //! Fills an empty etcd: as a new cluster, or from the backup.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use branchline_metadata::migrations::{get_latest_format, run_required_migrations};
+use branchline_metadata::migrations::{build_migrated_copy, get_latest_format};
 use branchline_metadata::records::{ArchivingRecord, BranchRecord, ClusterRecord, LogRecord, UNDO_WINDOW};
 use branchline_metadata::store::{Condition, Operation};
-use branchline_metadata::{KEY_ROOT, Metadata, Record, Transaction, format_key};
+use branchline_metadata::{KEY_ROOT, Metadata, Record, Transaction, decode_whole_record, format_key};
 use branchline_types::{ClusterId, Error, Result, Timestamp};
 use object_store::{ObjectMeta, ObjectStore};
 use serde::Serialize;
 
 use crate::format::{
-    Backup, Sequence, has_backups, have_equal_sequences, list_backups, parse_cluster_id, parse_sequence,
+    Backup, Sequence, StoredValue, has_backups, have_equal_sequences, list_backups, parse_cluster_id, parse_sequence,
 };
 
 /// etcd allows 128 operations and 1.5 MB in a transaction.
@@ -55,6 +55,8 @@ pub struct MetadataSnapshot {
     pub sequence: Sequence,
     /// The record of the restored cluster. Its `id` is the backup's.
     pub cluster: ClusterRecord,
+    /// The errors of the records that a restore must modify but cannot decode, by key. They are restored unchanged.
+    pub unknown_records: BTreeMap<String, Error>,
 }
 
 impl MetadataSnapshot {
@@ -90,18 +92,19 @@ impl MetadataSnapshot {
         }
         migrate_entries(&mut backup).await?;
         backup.entries.remove(&format_key::<ClusterRecord>(&()));
-        update_records(&mut backup, |log: &mut LogRecord| log.may_lack_epochs = true)?;
-        update_records(&mut backup, ArchivingRecord::skip_lost_timelines)?;
+        let mut unknown_records = BTreeMap::new();
+        update_records(&mut backup, &mut unknown_records, |log: &mut LogRecord| log.may_lack_epochs = true);
+        update_records(&mut backup, &mut unknown_records, ArchivingRecord::skip_lost_timelines);
         // The backup can lack the protection or the endpoint that has kept a branch from expiring.
         let min_expiry = Timestamp::now() + UNDO_WINDOW;
-        update_records(&mut backup, |branch: &mut BranchRecord| {
+        update_records(&mut backup, &mut unknown_records, |branch: &mut BranchRecord| {
             if let Some(expires_at) = branch.expires_at.as_mut().filter(|_| branch.deleted_at.is_none()) {
                 *expires_at = min_expiry.max(*expires_at);
             }
-        })?;
+        });
         let (restore_count, id) = (backup.restore_count + 1, parse_cluster_id(object));
         let cluster = ClusterRecord { restore_count, id, ..ClusterRecord::default() };
-        Ok(Self { backup, sequence: parse_sequence(object)?, cluster })
+        Ok(Self { backup, sequence: parse_sequence(object)?, cluster, unknown_records })
     }
 
     /// Fills an etcd that has lost the cluster's metadata. An interrupted restore can be repeated.
@@ -109,8 +112,8 @@ impl MetadataSnapshot {
         let Backup { created_at, ref entries, .. } = self.backup;
         let mut batches: Vec<Vec<Operation>> = Vec::new();
         let mut batch_bytes = 0;
-        for (key, value) in entries.iter().filter_map(|(key, value)| Some((key, value.as_ref()?))) {
-            let put = Operation::Put { key: key.clone(), value: value.clone().into_bytes() };
+        for (key, value) in entries.iter().filter_map(|(key, value)| Some((key, value.as_ref()?.as_bytes()))) {
+            let put = Operation::Put { key: key.clone(), value: value.to_vec() };
             batch_bytes += key.len() + value.len();
             match batches.last_mut() {
                 Some(batch) if batch.len() < KEYS_PER_TRANSACTION && batch_bytes <= BYTES_PER_TRANSACTION => {
@@ -140,27 +143,30 @@ impl MetadataSnapshot {
 }
 
 async fn migrate_entries(backup: &mut Backup) -> Result<()> {
-    let copy = Metadata::create_in_memory();
-    let build_put = |(key, value): (_, Option<String>)| Some(Operation::Put { key, value: value?.into_bytes() });
-    let puts = std::mem::take(&mut backup.entries).into_iter().filter_map(build_put).collect();
-    copy.get_store().commit_transaction(Vec::new(), puts).await?;
-    run_required_migrations(&copy).await?;
+    let entries = std::mem::take(&mut backup.entries).into_iter();
+    let copy = build_migrated_copy(entries.filter_map(|(key, value)| Some((key, value?.as_bytes().to_vec())))).await?;
     for entry in copy.get_store().list_entries(KEY_ROOT).await?.0 {
-        backup.entries.insert(entry.key, Some(String::from_utf8(entry.value).map_err(Error::corruption)?));
+        backup.entries.insert(entry.key, Some(StoredValue::new(entry.value)));
     }
     Ok(())
 }
 
-fn update_records<R: Record>(backup: &mut Backup, update_record: impl Fn(&mut R)) -> Result<()> {
+fn update_records<R: Record>(
+    backup: &mut Backup,
+    errors: &mut BTreeMap<String, Error>,
+    update_record: impl Fn(&mut R),
+) {
     let prefix = format_key::<R>(&());
     for (key, value) in &mut backup.entries {
-        if let Some(json) = value.as_mut().filter(|_| key.starts_with(&prefix)) {
-            let mut record = serde_json::from_str(json).map_err(Error::corruption)?;
-            update_record(&mut record);
-            *json = serde_json::to_string(&record).map_err(Error::internal)?;
+        let Some(value) = value.as_mut().filter(|_| key.starts_with(&prefix)) else { continue };
+        match decode_whole_record(key, value.as_bytes()) {
+            Ok(mut record) => {
+                update_record(&mut record);
+                *value = StoredValue::new(serde_json::to_vec(&record).expect("records serialize as JSON"));
+            }
+            Err(error) => drop(errors.insert(key.clone(), error)),
         }
     }
-    Ok(())
 }
 
 pub async fn require_empty_metadata(metadata: &Metadata) -> Result<()> {

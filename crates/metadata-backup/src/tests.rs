@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use branchline_metadata::records::{ClusterRecord, DatabaseNameRecord};
+use branchline_metadata::store::Operation;
 use branchline_metadata::{BackupProgress, Metadata, Transaction};
 use branchline_types::{ClusterId, DatabaseId, ErrorKind};
 use object_store::ObjectStoreExt;
@@ -141,4 +142,24 @@ async fn backup_of_a_new_name_is_confirmed_without_a_request() {
         restore_metadata(&restored, &objects).await.unwrap();
         assert_eq!(list_names(&restored).await, [("shop".into(), id)]);
     }
+}
+
+#[tokio::test]
+async fn unknown_records_are_restored_byte_for_byte() {
+    let metadata = Metadata::create_in_memory();
+    let objects = Arc::new(InMemory::new());
+    let mut tasks = JoinSet::new();
+    start_uploader(&mut tasks, &metadata, &objects).await;
+    let entries =
+        [("branchline/v1/logs/1/", &br#"{"b": 1,  "a": 2}"#[..]), ("branchline/v1/later-table/1/", b"\xff\0")];
+    let puts = entries.map(|(key, value)| Operation::Put { key: key.into(), value: value.into() });
+    metadata.get_store().commit_transaction(Vec::new(), puts.into()).await.unwrap();
+    metadata.wait_for_backup().await.unwrap();
+    let (snapshot, restored) =
+        (MetadataSnapshot::load_latest(&objects, None).await.unwrap(), Metadata::create_in_memory());
+    snapshot.restore_into(&restored).await.unwrap();
+    for (key, value) in entries {
+        assert_eq!(restored.get_store().get_entry(key).await.unwrap().unwrap().value, value);
+    }
+    assert_eq!(snapshot.unknown_records.keys().collect::<Vec<_>>(), [entries[0].0]);
 }

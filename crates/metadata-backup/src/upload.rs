@@ -4,8 +4,9 @@ use std::convert::Infallible;
 use std::ops::Range;
 use std::time::Duration;
 
-use branchline_metadata::{Metadata, Revision};
-use branchline_types::{ClusterId, Result};
+use branchline_metadata::store::PrefixFollower;
+use branchline_metadata::{KEY_ROOT, Metadata, Revision};
+use branchline_types::{ClusterId, ErrorKind, Result};
 use object_store::path::Path;
 use object_store::{ObjectStore, ObjectStoreExt};
 use parking_lot::Mutex;
@@ -13,7 +14,7 @@ use tokio::sync::{Notify, mpsc};
 use tokio::time::{Instant, sleep};
 
 use crate::format::{list_backups, parse_cluster_id};
-use crate::mirror::{Mirror, follow_etcd};
+use crate::mirror::Mirror;
 
 const MIN_UPLOAD_INTERVAL: Duration = Duration::from_millis(200);
 const RETRY_DELAY: Duration = Duration::from_millis(500);
@@ -95,18 +96,23 @@ pub async fn back_up_metadata(metadata: &Metadata, objects: &dyn ObjectStore, tr
     let mirror = Mutex::<Mirror>::default();
     let upload_request = Notify::new();
     let pending_request = Notify::new();
-    let handle_update = |mirror: &Mirror| {
+    let handle_update = |update| {
+        let mut mirror = mirror.lock();
+        mirror.apply_update(update)?;
         if trigger == UploadTrigger::EachChange {
             upload_request.notify_one();
         } else if mirror.get_pending_request().is_some() {
             pending_request.notify_one();
         }
+        Ok(())
     };
     let follow_changes = async {
+        let mut follower = PrefixFollower::new(KEY_ROOT.into(), None);
         loop {
-            match follow_etcd(metadata, &mirror, handle_update).await {
-                Err(error) if !error.is_retryable() => tracing::error!(%error, "cannot follow etcd for its backup"),
-                result => tracing::debug!(?result, "restarting the watch of the metadata backup"),
+            let error = follower.follow_updates(metadata.get_store(), &handle_update).await;
+            match error.is_retryable() || error.kind == ErrorKind::NotFound {
+                true => tracing::debug!(%error, "restarting the watch of the metadata backup"),
+                false => tracing::error!(%error, "cannot follow etcd for its backup"),
             }
             upload_request.notify_one();
             sleep(RETRY_DELAY).await;

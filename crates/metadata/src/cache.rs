@@ -1,20 +1,22 @@
 //! An in-memory copy of a table. It keeps its last contents while etcd is unreachable.
+//!
+//! It skips a version that it cannot decode, so that record stays stale or absent, as if etcd had not delivered it yet.
+
+#[cfg(test)]
+mod tests;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Duration;
 
 use branchline_types::{Error, Result};
-use futures::StreamExt;
 use parking_lot::Mutex;
 use tokio::sync::{mpsc, watch};
-use tokio::task::AbortHandle;
+use tokio_util::task::AbortOnDropHandle;
 
 use crate::record::format_key;
-use crate::store::{Entry, Event, Store};
-use crate::{Record, RecordKey, Revision, Versioned};
-
-const RECONNECT_DELAY: Duration = Duration::from_millis(200);
+use crate::store::{Entry, Event, PrefixFollower, Update};
+use crate::unknown_records::UnknownRecords;
+use crate::{Metadata, Record, RecordKey, Versioned, wait_before_retry};
 
 #[derive(Clone, Debug)]
 pub enum Change<R> {
@@ -25,33 +27,52 @@ pub enum Change<R> {
 
 struct Table<R> {
     records: BTreeMap<String, Arc<Versioned<R>>>,
+    /// For the keys whose latest version is not in `records`.
+    decoding_errors: BTreeMap<String, Error>,
     subscribers: Vec<mpsc::UnboundedSender<Change<R>>>,
+    unknown_records: Arc<UnknownRecords>,
 }
 
 impl<R: Record> Table<R> {
-    fn apply_event(&mut self, event: Event) -> Result<()> {
-        let change = match event {
-            Event::Put(entry) if !entry.is_record() => None,
-            Event::Put(entry) if self.records.get(&entry.key).is_some_and(|old| old.revision >= entry.revision) => None,
-            Event::Put(entry) => {
-                let record = Arc::new(Versioned::<R>::decode_entry(&entry)?);
-                self.records.insert(entry.key, record.clone());
-                Some(Change::Put(record))
-            }
-            Event::Delete { key } => self.records.remove(&key).map(Change::Delete),
-        };
-        if let Some(change) = change {
-            self.subscribers.retain(|subscriber| subscriber.send(change.clone()).is_ok());
-        }
-        Ok(())
+    fn publish_change(&mut self, change: Change<R>) {
+        self.subscribers.retain(|subscriber| subscriber.send(change.clone()).is_ok());
     }
 
-    /// `entries` is sorted by key.
-    fn apply_snapshot(&mut self, entries: Vec<Entry>) -> Result<()> {
-        let is_deleted = |key: &&String| entries.binary_search_by(|entry| entry.key.cmp(key)).is_err();
-        let deletions: Vec<_> =
-            self.records.keys().filter(is_deleted).map(|key| Event::Delete { key: key.clone() }).collect();
-        deletions.into_iter().chain(entries.into_iter().map(Event::Put)).try_for_each(|event| self.apply_event(event))
+    fn put_entry(&mut self, entry: Entry) {
+        if !entry.is_record() || self.records.get(&entry.key).is_some_and(|old| old.revision >= entry.revision) {
+            return;
+        }
+        match self.unknown_records.decode_entry::<R>(&entry).map(Arc::new) {
+            Ok(record) => {
+                self.decoding_errors.remove(&entry.key);
+                self.records.insert(entry.key, record.clone());
+                self.publish_change(Change::Put(record));
+            }
+            Err(error) => drop(self.decoding_errors.insert(entry.key, error)),
+        }
+    }
+
+    fn delete_key(&mut self, key: &str) {
+        self.decoding_errors.remove(key);
+        if let Some(record) = self.records.remove(key) {
+            self.publish_change(Change::Delete(record));
+        }
+    }
+
+    fn apply_update(&mut self, update: Update) {
+        match update {
+            Update::Snapshot(entries, _) => {
+                let is_deleted = |key: &&String| entries.binary_search_by(|entry| entry.key.cmp(key)).is_err();
+                let deleted_keys: Vec<_> = self.records.keys().filter(is_deleted).cloned().collect();
+                deleted_keys.iter().for_each(|key| self.delete_key(key));
+                self.decoding_errors.clear();
+                entries.into_iter().for_each(|entry| self.put_entry(entry));
+            }
+            Update::Events(events) => events.into_iter().for_each(|event| match event {
+                Event::Put(entry) => self.put_entry(entry),
+                Event::Delete { key, .. } => self.delete_key(&key),
+            }),
+        }
     }
 }
 
@@ -60,57 +81,46 @@ struct Shared<R> {
     changed: watch::Sender<()>,
 }
 
-impl<R: Record> Shared<R> {
-    async fn load_snapshot(&self, store: &dyn Store) -> Result<Revision> {
-        let (entries, revision) = store.list_entries(&format_key::<R>(&())).await?;
-        self.table.lock().apply_snapshot(entries)?;
-        self.changed.send_replace(());
-        Ok(revision)
-    }
-
-    async fn follow_events(&self, store: &dyn Store, loaded_revision: Option<Revision>) -> Result<()> {
-        let revision = match loaded_revision {
-            Some(revision) => revision,
-            None => self.load_snapshot(store).await?,
-        };
-        let mut batches = store.watch_entries(&format_key::<R>(&()), revision + 1).await?;
-        while let Some(events) = batches.next().await {
-            let mut table = self.table.lock();
-            events?.into_iter().try_for_each(|event| table.apply_event(event))?;
-            self.changed.send_replace(());
-        }
-        Err(Error::unavailable("the watch stream ended"))
-    }
-}
-
-struct AbortOnDrop(AbortHandle);
-
-impl Drop for AbortOnDrop {
-    fn drop(&mut self) {
-        self.0.abort();
-    }
-}
-
 /// Caches of different tables are not synchronized with each other.
 #[derive(Clone)]
 pub struct TableCache<R> {
     shared: Arc<Shared<R>>,
-    _follower: Arc<AbortOnDrop>,
+    _follower: Arc<AbortOnDropHandle<()>>,
 }
 
 impl<R: Record> TableCache<R> {
-    pub(crate) async fn start(store: Arc<dyn Store>) -> Result<Self> {
-        let table = Mutex::new(Table { records: BTreeMap::new(), subscribers: Vec::new() });
-        let shared = Arc::new(Shared { table, changed: watch::Sender::new(()) });
-        let mut loaded_revision = Some(shared.load_snapshot(&*store).await?);
+    pub(crate) async fn start(metadata: Metadata) -> Result<Self> {
+        let prefix = format_key::<R>(&());
+        let (entries, revision) = metadata.get_store().list_entries(&prefix).await?;
+        let (records, decoding_errors, subscribers) = Default::default();
+        let mut table =
+            Table { records, decoding_errors, subscribers, unknown_records: metadata.unknown_records.clone() };
+        table.apply_update(Update::Snapshot(entries, revision));
+        let shared = Arc::new(Shared { table: Mutex::new(table), changed: watch::Sender::new(()) });
         let followed = shared.clone();
+        let apply_update = move |update| {
+            followed.table.lock().apply_update(update);
+            followed.changed.send_replace(());
+            Ok(())
+        };
         let follower = tokio::spawn(async move {
-            while let Err(error) = followed.follow_events(&*store, loaded_revision.take()).await {
+            let mut follower = PrefixFollower::new(prefix, Some(revision));
+            loop {
+                let error = follower.follow_updates(metadata.get_store(), &apply_update).await;
                 tracing::debug!(table = R::TABLE, %error, "restarting the metadata watch");
-                tokio::time::sleep(RECONNECT_DELAY).await;
+                wait_before_retry().await;
             }
         });
-        Ok(Self { shared, _follower: Arc::new(AbortOnDrop(follower.abort_handle())) })
+        Ok(Self { shared, _follower: Arc::new(AbortOnDropHandle::new(follower)) })
+    }
+
+    /// Fails if a record under `prefix` cannot be decoded. Call it before concluding anything from a record's absence.
+    pub fn require_complete(&self, prefix: &impl RecordKey) -> Result<()> {
+        let prefix = format_key::<R>(prefix);
+        match self.shared.table.lock().decoding_errors.range(prefix.clone()..).next() {
+            Some((key, error)) if key.starts_with(&prefix) => Err(error.clone()),
+            _ => Ok(()),
+        }
     }
 
     pub fn get_record(&self, key: &R::Key) -> Option<Arc<Versioned<R>>> {

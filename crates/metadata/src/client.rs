@@ -10,6 +10,7 @@ use crate::record::format_key;
 use crate::store::Store;
 use crate::store::etcd::EtcdStore;
 use crate::store::memory::MemoryStore;
+use crate::unknown_records::UnknownRecords;
 use crate::{EtcdConfig, Record, RecordKey, Revision, TableCache, Transaction, Versioned, retry_while_unavailable};
 
 /// Clones share one connection. After an `Unavailable` error, a transaction may or may not have been applied.
@@ -17,11 +18,12 @@ use crate::{EtcdConfig, Record, RecordKey, Revision, TableCache, Transaction, Ve
 pub struct Metadata {
     store: Arc<dyn Store>,
     pub(crate) backup_barrier: Arc<BackupBarrier>,
+    pub(crate) unknown_records: Arc<UnknownRecords>,
 }
 
 impl Metadata {
     pub fn new(store: Arc<dyn Store>) -> Self {
-        Self { store, backup_barrier: Arc::default() }
+        Self { store, backup_barrier: Arc::default(), unknown_records: Arc::default() }
     }
 
     /// Connects on first use. It requires a Tokio runtime.
@@ -41,7 +43,7 @@ impl Metadata {
 
     pub async fn get_record<R: Record>(&self, key: &R::Key) -> Result<Option<Versioned<R>>> {
         let entry = self.store.get_entry(&format_key::<R>(key)).await?;
-        entry.as_ref().map(Versioned::decode_entry).transpose()
+        entry.map(|entry| self.unknown_records.decode_entry(&entry)).transpose()
     }
 
     /// Returns `NotFound` for an absent record.
@@ -50,14 +52,27 @@ impl Metadata {
         self.get_record(key).await?.ok_or_else(build_error)
     }
 
-    /// Returns one snapshot of the records under `prefix`, in key order. The prefix `&()` selects the whole table.
-    pub async fn list_records<R: Record>(&self, prefix: &impl RecordKey) -> Result<Vec<Versioned<R>>> {
+    async fn decode_records<R: Record>(&self, prefix: &impl RecordKey) -> Result<Vec<Result<Versioned<R>>>> {
         let (entries, _) = self.store.list_entries(&format_key::<R>(prefix)).await?;
-        entries.iter().filter(|entry| entry.is_record()).map(Versioned::decode_entry).collect()
+        let records = entries.iter().filter(|entry| entry.is_record());
+        Ok(records.map(|entry| self.unknown_records.decode_entry(entry)).collect())
+    }
+
+    /// Returns one snapshot of the records under `prefix`, in key order. The prefix `&()` selects the whole table. It
+    /// fails if one of them cannot be decoded.
+    pub async fn list_records<R: Record>(&self, prefix: &impl RecordKey) -> Result<Vec<Versioned<R>>> {
+        self.decode_records(prefix).await?.into_iter().collect()
+    }
+
+    /// Like `list_records`, but it skips the records that cannot be decoded. The caller must conclude nothing from a
+    /// record's absence.
+    pub async fn list_known_records<R: Record>(&self, prefix: &impl RecordKey) -> Result<Vec<Versioned<R>>> {
+        Ok(self.decode_records(prefix).await?.into_iter().flatten().collect())
     }
 
     /// Returns the new revision, or `None` if a condition failed.
     pub async fn commit_transaction(&self, transaction: Transaction) -> Result<Option<Revision>> {
+        self.unknown_records.check_transaction(&transaction)?;
         self.store.commit_transaction(transaction.conditions, transaction.operations).await
     }
 
@@ -85,6 +100,6 @@ impl Metadata {
     /// Loads a table, and follows it until every clone of the cache is dropped. Create one per table and process.
     /// It waits for etcd.
     pub async fn watch_table<R: Record>(&self) -> Result<TableCache<R>> {
-        retry_while_unavailable(|| TableCache::start(self.store.clone())).await
+        retry_while_unavailable(|| TableCache::start(self.clone())).await
     }
 }

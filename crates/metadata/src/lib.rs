@@ -29,12 +29,14 @@ pub mod records;
 mod retry;
 pub mod store;
 mod transaction;
+mod unknown_records;
 pub mod wal_pins;
 
 pub use backup_progress::BackupProgress;
 pub use cache::{Change, TableCache};
 pub use client::Metadata;
 pub use record::{KEY_ROOT, Record, RecordKey, Revision, Versioned, format_key};
-pub use retry::{retry_while_unavailable, retry_with_timeout};
+pub use retry::{retry_while_unavailable, wait_before_retry};
 pub use store::etcd::EtcdConfig;
 pub use transaction::Transaction;
+pub use unknown_records::decode_whole_record;

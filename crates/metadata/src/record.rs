@@ -3,11 +3,9 @@
 use std::fmt::Debug;
 use std::ops::Deref;
 
-use branchline_types::{BranchId, ComputeId, DatabaseId, Error, NodeName, Result, ShardId};
+use branchline_types::{BranchId, ComputeId, DatabaseId, NodeName, ShardId};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-
-use crate::store::Entry;
 
 pub const KEY_ROOT: &str = "branchline/v1/";
 
@@ -72,14 +70,6 @@ impl<R> Deref for Versioned<R> {
 
     fn deref(&self) -> &R {
         &self.value
-    }
-}
-
-impl<R: Record> Versioned<R> {
-    pub(crate) fn decode_entry(entry: &Entry) -> Result<Self> {
-        let value = serde_json::from_slice(&entry.value)
-            .map_err(|error| Error::corruption(format!("metadata key {} is malformed: {error}", entry.key)))?;
-        Ok(Self { value, revision: entry.revision })
     }
 }
 

@@ -28,13 +28,22 @@ const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 const TRANSFER_TIMEOUT: Duration = Duration::from_secs(30);
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 const TLS_HANDSHAKE_RECORD_TYPE: u8 = 0x16;
+/// All clients of a lost gateway or server reconnect at once. The kernel limits it to `somaxconn`.
+const LISTEN_BACKLOG: i32 = i32::MAX;
+
+/// Call it when the service can answer, because clients wait for a listening port.
+pub fn start_listening(listener: std::net::TcpListener) -> std::io::Result<TcpListener> {
+    // It precedes the registration, because Tokio would remember the hangup that a socket reports until it listens.
+    rustix::net::listen(&listener, LISTEN_BACKLOG)?;
+    listener.set_nonblocking(true)?;
+    TcpListener::from_std(listener)
+}
 
 /// Dropping the future closes the open connections.
 pub async fn accept_connections(listener: std::net::TcpListener, routes: Router, tls: Option<&NodeTls>) -> Result<()> {
-    listener.set_nonblocking(true)?;
     // Accepted sockets inherit it.
     sockopt::set_tcp_user_timeout(&listener, TRANSFER_TIMEOUT.as_millis() as u32).map_err(std::io::Error::from)?;
-    let listener = TcpListener::from_std(listener)?;
+    let listener = start_listening(listener)?;
     let routes = routes.layer((DefaultBodyLimit::max(MAX_BODY_BYTES), RequestBodyDeadlineLayer::new(TRANSFER_TIMEOUT)));
     let uncertified_routes = routes.clone().layer(Extension(UncertifiedClient));
     let acceptor = tls.map(|tls| TlsAcceptor::from(tls.get_server_config().clone()));

@@ -3,6 +3,7 @@
 use std::convert::Infallible;
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use branchline_metadata::records::HostResources;
@@ -34,6 +35,7 @@ define_call!(ProbeObjectStore => bool);
 #[derive(Clone, Default)]
 pub struct NodeHealth {
     pub(crate) links: Arc<Mutex<LinkStatus>>,
+    pub(crate) has_etcd_alarm: Arc<AtomicBool>,
     pub(crate) resources: Option<HostResources>,
 }
 

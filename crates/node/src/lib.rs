@@ -7,6 +7,7 @@ mod certificate_watch;
 mod control_listener;
 mod disk_probe;
 mod health;
+mod metadata_monitor;
 mod metadata_relay;
 mod name_claim;
 mod path_probe;
@@ -18,6 +19,7 @@ use std::sync::Arc;
 
 use axum::Router;
 use axum::routing::get;
+use branchline_metadata::migrations::run_rolling_migrations;
 use branchline_metadata::records::{NodeRecord, NodeRole};
 use branchline_metadata::{Metadata, Transaction, retry_while_unavailable};
 use branchline_rpc::calls::{NODE_PROTOCOL_VERSION, ProbeNode, ProbeReply};
@@ -25,6 +27,7 @@ use branchline_rpc::{RpcClient, RpcRouter};
 use branchline_types::{NodeName, Result, Secret, Timestamp};
 use branchline_wire::{Credential, NodeTls, Scope};
 pub use certificate_watch::CERTIFICATE_RELOAD_INTERVAL;
+pub use control_listener::start_listening;
 pub use health::{LINK_TIMEOUT, NodeHealth, ProbeObjectStore, get_memory_bytes, probe_object_store};
 pub use metadata_relay::add_metadata_relay;
 pub use name_claim::{NameClaim, check_not_replaced};
@@ -56,7 +59,7 @@ pub struct NodeContext {
     pub health: NodeHealth,
 }
 
-/// Bound sockets in blocking mode.
+/// Bound sockets in blocking mode. Clients skip them at once until the service calls [`start_listening`].
 pub struct Listeners {
     /// Control calls, health, metrics and, on a controller, the HTTP API.
     pub control: std::net::TcpListener,
@@ -122,6 +125,8 @@ impl NodeContext {
         tokio::select! {
             result = control_listener::accept_connections(listener, routes, self.tls.as_ref()) => result,
             error = claim.wait_for_replacement() => Err(error),
+            never = self.monitor_unknown_records() => match never {},
+            Err(error) = retry_while_unavailable(|| run_rolling_migrations(&self.metadata)) => Err(error),
             never = certificate_watch::watch_certificate(self) => match never {},
         }
     }

@@ -118,12 +118,7 @@ impl NameClaim {
 
     /// Succeeds if no other process had claimed the name before the call. It waits for etcd.
     pub async fn confirm_claim(&self) -> Result<()> {
-        loop {
-            match self.load_record().await {
-                Err(error) if error.is_retryable() => tokio::time::sleep(RETRY_DELAY).await,
-                result => return result.map(drop),
-            }
-        }
+        retry_while_unavailable(|| self.load_record()).await.map(drop)
     }
 
     pub(crate) async fn wait_for_replacement(&self) -> Error {

@@ -13,7 +13,7 @@ const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Returns `Refused` if a node with another protocol version is running. The record of a stopped node is ignored.
 pub async fn check_protocol_versions(metadata: &Metadata, rpc: &RpcClient) -> Result<()> {
-    let mut nodes = metadata.list_records::<NodeRecord>(&()).await?;
+    let mut nodes = metadata.list_known_records::<NodeRecord>(&()).await?;
     nodes.retain(|node| node.protocol_version != NODE_PROTOCOL_VERSION);
     let probes = nodes.iter().map(|node| rpc.send_call(&node.control_address, &ProbeNode, PROBE_TIMEOUT));
     let replies = join_all(probes).await.into_iter().flatten();

@@ -22,7 +22,7 @@ const REPLICA_WAIT_TIMEOUT: Duration = Duration::from_millis(200);
 /// Fences this node's previous process, which may still have an upload or a deletion in progress. The name must be
 /// claimed first, so that the previous process cannot attach the new generations.
 pub async fn take_new_generations(context: &NodeContext) -> Result<()> {
-    let maps = context.metadata.list_records::<ShardMapRecord>(&()).await?;
+    let maps = context.metadata.list_known_records::<ShardMapRecord>(&()).await?;
     let own_maps = maps.into_iter().filter(|map| map.shards.iter().any(|shard| shard.node == context.name));
     let update_map = |map: Versioned<ShardMapRecord>| async move {
         let advance_generations = |map: &mut ShardMapRecord| {

@@ -32,7 +32,7 @@ pub async fn find_damaged_branches(
     metadata: &Metadata,
     objects: &Arc<dyn ObjectStore>,
 ) -> Result<Vec<(BranchId, Error)>> {
-    let checks = stream::iter(metadata.list_records::<LogRecord>(&()).await?).map(|log| async move {
+    let checks = stream::iter(metadata.list_known_records::<LogRecord>(&()).await?).map(|log| async move {
         match verify_branch(metadata, objects, &log).await {
             Err(error) if !error.is_retryable() => Ok(Some((log.branch, error))),
             result => result.map(|()| None),

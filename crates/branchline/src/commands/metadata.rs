@@ -30,7 +30,7 @@ pub enum MetadataCommand {
 struct RestoreReport {
     #[serde(flatten)]
     restored: RestoredMetadata,
-    /// The first fault of each damaged branch, by `DATABASE/BRANCH`.
+    /// The first fault of each damaged branch, by `DATABASE/BRANCH` or by the key of a record that cannot be decoded.
     damaged_branches: BTreeMap<String, String>,
 }
 
@@ -56,11 +56,15 @@ impl MetadataCommand {
 
         let copy = Metadata::create_in_memory();
         snapshot.restore_into(&copy).await?;
-        let mut damaged_branches = BTreeMap::new();
+        let mut damaged_branches: BTreeMap<_, _> =
+            snapshot.unknown_records.iter().map(|(key, error)| (key.clone(), error.message.clone())).collect();
         for (id, error) in find_damaged_branches(&copy, &objects).await? {
-            let database = copy.get_required::<DatabaseRecord>(&id.get_database()).await?;
-            let branch = copy.get_required::<BranchRecord>(&id).await?;
-            damaged_branches.insert(format!("{}/{}", database.name, branch.name), error.message);
+            let database = copy.get_required::<DatabaseRecord>(&id.get_database()).await;
+            let name = match (database, copy.get_required::<BranchRecord>(&id).await) {
+                (Ok(database), Ok(branch)) => format!("{}/{}", database.name, branch.name),
+                _ => id.to_string(),
+            };
+            damaged_branches.insert(name, error.message);
         }
         let damage: String =
             damaged_branches.iter().map(|(name, fault)| format!("\n{name} is damaged: {fault}")).collect();

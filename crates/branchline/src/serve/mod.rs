@@ -8,13 +8,13 @@ mod security;
 use std::fs::File;
 use std::io::IsTerminal;
 use std::net::{IpAddr, Ipv4Addr, SocketAddr, TcpListener};
+use std::os::fd::AsFd;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::time::Duration;
 
 use branchline_metadata::records::{BucketLocationRecord, NodeRole};
 use branchline_metadata::store::etcd::EtcdStore;
-use branchline_metadata::{Metadata, retry_with_timeout};
+use branchline_metadata::{Metadata, retry_while_unavailable};
 use branchline_node::{
     Listeners, NodeContext, NodeHealth, add_metadata_relay, check_not_replaced, check_protocol_versions,
 };
@@ -29,13 +29,11 @@ use tokio::net::TcpSocket;
 use tracing_subscriber::EnvFilter;
 
 use self::config::{NodeConfig, Overrides};
-use self::identity::{DataDirectory, NodeStorage, ReconnectionStore};
+use self::identity::{DataDirectory, NodeStorage};
 use crate::api_client::ClusterLocation;
 use crate::values::parse_name;
 
 pub const DEFAULT_CONFIG_PATH: &str = "/etc/branchline/branchline.toml";
-/// All clients of a lost gateway or server reconnect at once.
-const LISTEN_BACKLOG: u32 = 4096;
 
 #[derive(clap::Subcommand)]
 pub enum ServeCommand {
@@ -136,12 +134,10 @@ impl<C: clap::Args> ServeArguments<C> {
         let bucket = branchline_objects::open_bucket(&object_store, &mut metrics)?;
         let rpc = RpcClient::new(&cluster_secret, tls.as_ref());
         let health = NodeHealth::measure_resources(&data_directory)?;
-        let etcd = EtcdStore::new(etcd, tls.as_ref())?;
+        let etcd = Arc::new(EtcdStore::new(etcd, tls.as_ref())?);
         let etcd_guard = etcd.get_guard();
-        let etcd = Arc::new(ReconnectionStore::new(Arc::new(etcd)));
         let metadata = add_metadata_relay(Metadata::new(etcd.clone()), role, &rpc, &health, &data_directory);
-        // Until it can serve, the node refuses connections instead of leaving them unanswered.
-        retry_with_timeout(Duration::MAX, || check_protocol_versions(&metadata, &rpc)).await?;
+        retry_while_unavailable(|| check_protocol_versions(&metadata, &rpc)).await?;
         let (default_control_port, default_data_port) = get_default_ports(role);
         let control_port = node.control_port.unwrap_or(default_control_port);
         let storage = NodeStorage {
@@ -154,7 +150,6 @@ impl<C: clap::Args> ServeArguments<C> {
             is_controller: role == NodeRole::Controller,
         };
         let membership = storage.join_cluster(&etcd_guard).await?;
-        etcd.start_tracking();
         if matches!(role, NodeRole::LogServer | NodeRole::PageServer) {
             membership.enable_upload_check();
         }
@@ -183,6 +178,9 @@ impl<C: clap::Args> ServeArguments<C> {
         }
         if role != NodeRole::Gateway {
             tokio::spawn(context.health.clone().monitor_object_store(context.objects.clone(), context.name.clone()));
+        }
+        if role == NodeRole::Controller {
+            tokio::spawn(context.clone().monitor_etcd_status(etcd));
         }
         if matches!(role, NodeRole::ComputeAgent | NodeRole::PageServer) {
             tokio::spawn(context.health.clone().monitor_disk(context.data_directory.clone()));
@@ -255,12 +253,13 @@ fn lock_data_directory(path: &Path) -> Result<File> {
     }
 }
 
+/// The socket refuses connections until its service calls `start_listening`.
 fn bind_listener(address: SocketAddr) -> Result<TcpListener> {
     let open_listener = || -> std::io::Result<TcpListener> {
         let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
         socket.set_reuseaddr(true)?;
         socket.bind(address)?;
-        let listener = socket.listen(LISTEN_BACKLOG)?.into_std()?;
+        let listener = TcpListener::from(socket.as_fd().try_clone_to_owned()?);
         listener.set_nonblocking(false)?;
         Ok(listener)
     };

@@ -90,6 +90,9 @@ async fn check_fixture(release: &str) {
     cluster.run_json(&["gc", "shop"]).await;
     cluster.run_json(&["branch", "create", "shop/compacted"]).await;
     assert_eq!(cluster.run_sql("shop/compacted", &query).await, expected);
+    for role in [Role::Controller, Role::LogServer, Role::PageServer, Role::ComputeAgent] {
+        assert_eq!(cluster.read_metric(role, "branchline_unknown_records").await, 0.0, "a migration is missing");
+    }
 }
 
 async fn check_ledger(cluster: &TestCluster, read_expected: impl Fn(&str) -> String) {

@@ -1,6 +1,6 @@
 //! Questions about the source server, and the login of the imported one.
 
-use branchline_metadata::records::{FollowState, ImportRecord, ImportState};
+use branchline_metadata::records::{FollowState, ImportRecord, ImportState, POSTGRES_MAJOR_VERSION};
 use branchline_rpc::calls::import::SourceDescription;
 use branchline_types::{Error, Lsn, Result, Secret};
 use postgres_protocol::escape::{escape_identifier, escape_literal};
@@ -11,7 +11,6 @@ use super::record::PROGRESS_INTERVAL;
 use super::repair::{check_imported_transactions, check_prepared_transactions};
 use crate::admin::AdminSessions;
 use crate::cluster_client::ClusterClient;
-use crate::installation::SUPPORTED_MAJOR_VERSION;
 
 /// Refuses a source that cannot be imported, before anything is copied.
 pub async fn inspect_source(uri: &Secret) -> Result<SourceDescription> {
@@ -20,10 +19,9 @@ pub async fn inspect_source(uri: &Secret) -> Result<SourceDescription> {
     let refuse = |reason: String| Err(Error::refused(format!("the source cannot be imported: {reason}")));
     let login = SourceConnection::connect_with(&parse_source_uri(uri)?, ConnectionKind::VersionCheck).await;
     let version = login.map(|connection| connection.server_version).map_err(convert_error)?;
-    if version.split(|character: char| !character.is_ascii_digit()).next() != Some(SUPPORTED_MAJOR_VERSION) {
-        return refuse(format!(
-            "it runs PostgreSQL {version}; upgrade it to {SUPPORTED_MAJOR_VERSION}, or use pg_dump"
-        ));
+    if version.split(|character: char| !character.is_ascii_digit()).next() != Some(&POSTGRES_MAJOR_VERSION.to_string())
+    {
+        return refuse(format!("it runs PostgreSQL {version}; upgrade it to {POSTGRES_MAJOR_VERSION}, or use pg_dump"));
     }
     let mut connection = SourceConnection::connect(uri).await.map_err(convert_error)?;
     let query = "SELECT session_user, current_setting('is_superuser'), pg_is_in_recovery(), \

@@ -154,7 +154,7 @@ pub async fn serve_request(
 
 #[utoipa::path(get, path = "/v1/tokens", responses((status = OK, body = [Token])))]
 async fn list_tokens(State(controller): Shared) -> ApiResult<Vec<Token>> {
-    let records = controller.metadata.list_records::<TokenRecord>(&()).await?;
+    let records = controller.metadata.list_known_records::<TokenRecord>(&()).await?;
     Ok(Json(records.into_iter().map(|record| record.value.token).collect()))
 }
 

@@ -49,7 +49,7 @@ async fn list_databases(
     State(controller): Shared,
     Extension(caller): Extension<Caller>,
 ) -> ApiResult<Vec<DatabaseSummary>> {
-    let mut records = controller.metadata.list_records::<DatabaseRecord>(&()).await?;
+    let mut records = controller.metadata.list_known_records::<DatabaseRecord>(&()).await?;
     records.retain(|database| {
         database.is_ready && database.deleted_at.is_none() && caller.may_reach_database(&database.name)
     });

@@ -23,7 +23,7 @@ pub fn build_routes() -> OpenApiRouter<Arc<Controller>> {
 
 #[utoipa::path(get, path = "/v1/imports", responses((status = OK, body = [Import])))]
 async fn list_imports(State(controller): Shared) -> ApiResult<Vec<Import>> {
-    let records = controller.metadata.list_records::<ImportRecord>(&()).await?;
+    let records = controller.metadata.list_known_records::<ImportRecord>(&()).await?;
     Ok(Json(records.iter().map(|import| imports::describe_import(&controller, import)).collect()))
 }
 

@@ -26,7 +26,7 @@ pub fn build_routes() -> OpenApiRouter<Arc<Controller>> {
 
 #[utoipa::path(get, path = "/v1/nodes", responses((status = OK, body = [Node])))]
 async fn list_nodes(State(controller): Shared) -> ApiResult<Vec<Node>> {
-    let nodes = controller.metadata.list_records::<NodeRecord>(&()).await?;
+    let nodes = controller.metadata.list_known_records::<NodeRecord>(&()).await?;
     Ok(Json(views::build_nodes(&controller, &nodes)))
 }
 

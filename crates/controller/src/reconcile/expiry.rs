@@ -203,7 +203,7 @@ async fn sweep_prefix(controller: &Controller, purge: &PurgeRecord, now: Timesta
 
 /// Deletes the objects of every purged branch under `prefix` now.
 pub async fn sweep_purged(controller: &Controller, prefix: &impl RecordKey, now: Timestamp) -> Result<()> {
-    let purges = controller.metadata.list_records::<PurgeRecord>(prefix).await?;
+    let purges = controller.metadata.list_known_records::<PurgeRecord>(prefix).await?;
     let sweep = |purge: Versioned<PurgeRecord>| async move { sweep_prefix(controller, &purge, now).await };
     futures::stream::iter(purges).map(Ok).try_for_each_concurrent(MAX_CONCURRENT_STEPS, sweep).await
 }
@@ -211,13 +211,13 @@ pub async fn sweep_purged(controller: &Controller, prefix: &impl RecordKey, now:
 async fn expire_records(controller: &Controller, request_partition: u64, now: Timestamp) -> Result<()> {
     let metadata = &controller.metadata;
     for creation in
-        metadata.list_records::<CreationRecord>(&()).await?.iter().filter(|creation| creation.deadline < now)
+        metadata.list_known_records::<CreationRecord>(&()).await?.iter().filter(|creation| creation.deadline < now)
     {
         metadata
             .commit_transaction(databases::build_deletion(creation.database, now).require_unchanged(creation))
             .await?;
     }
-    let mut requests = metadata.list_records::<RequestRecord>(&request_partition).await?;
+    let mut requests = metadata.list_known_records::<RequestRecord>(&request_partition).await?;
     requests.retain(|request| request.created_at + REQUEST_LIFETIME < now);
     for batch in requests.chunks(Transaction::MAX_OPERATION_COUNT) {
         let add_deletion = |transaction: Transaction, request: &Versioned<RequestRecord>| {
@@ -227,7 +227,9 @@ async fn expire_records(controller: &Controller, request_partition: u64, now: Ti
     }
     // A removed agent cannot delete its own records.
     for status in controller.compute_statuses.list_records(&()) {
-        if controller.nodes.get_record(&status.node).is_none() {
+        if controller.nodes.require_complete(&status.node).is_ok()
+            && controller.nodes.get_record(&status.node).is_none()
+        {
             metadata
                 .commit_transaction(Transaction::new().delete_record::<ComputeStatusRecord>(&status.get_key()))
                 .await?;

@@ -278,7 +278,7 @@ pub async fn clean_up_swaps(controller: &Controller) -> Result<()> {
             metadata.commit_transaction(build_abandonment(&compute)).await?;
         }
     }
-    for pin in metadata.list_records::<ReaderPinRecord>(&()).await? {
+    for pin in metadata.list_known_records::<ReaderPinRecord>(&()).await? {
         let compute = metadata.get_record::<ComputeRecord>(&pin.branch).await?;
         // A replaced server has a status while it finishes its readers.
         let status = controller.compute_statuses.get_record(&(pin.branch, pin.holder));

@@ -206,6 +206,7 @@ impl Setup {
         let database = serde_json::json!({
             "id": DATABASE, "name": "shop", "created_at": now, "is_ready": true, "retention_seconds": 1,
             "history_start": now, "cache_bytes": 0, "settings": {}, "wal_segment_bytes": 0, "superuser": "postgres",
+            "postgres_major_version": 18,
             "superuser_password": "",
         });
         let transaction = Transaction::new()

@@ -103,7 +103,9 @@ impl LogClient {
         let mut writers = self.0.local_writers.lock();
         // Purged branches are removed only before the table grows, which costs constant time on average.
         if writers.len() == writers.capacity() {
-            let purged = writers.extract_if(|branch, _| self.0.logs.get_record(branch).is_none());
+            let logs = &self.0.logs;
+            let purged = writers
+                .extract_if(|branch, _| logs.require_complete(branch).is_ok() && logs.get_record(branch).is_none());
             purged.for_each(|(branch, _)| self.0.commit_files.start_removal(branch));
             let writer_count = writers.len();
             writers.reserve(writer_count);

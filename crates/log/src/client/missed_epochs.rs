@@ -92,6 +92,7 @@ fn build_recovery_error(branch: BranchId, cause: String) -> Error {
 impl LogClient {
     /// An epoch that the backup lacks can be on any log server.
     async fn load_inventory(&self, branch: BranchId, mode: &RecoveryMode<'_>) -> Result<ClusterInventory> {
+        self.get_nodes().require_complete(&())?;
         let mut nodes = self.get_nodes().list_records(&());
         nodes.retain(|node| node.role == NodeRole::LogServer);
         let mut calls = Vec::new();

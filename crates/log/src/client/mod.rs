@@ -214,6 +214,7 @@ impl LogClient {
 
     /// Has the log servers archive the branch's own WAL up to the committed `lsn` now, and waits for that.
     pub async fn archive_wal_up_to(&self, branch: BranchId, lsn: Lsn) -> Result<()> {
+        self.0.logs.require_complete(&branch)?;
         let is_archived = || self.get_archived_cursor(branch).get_lsn() >= lsn;
         let Some(log) = self.0.logs.get_record(&branch).filter(|log| lsn > log.start.lsn && !is_archived()) else {
             return Ok(());

@@ -40,8 +40,7 @@ impl Drop for Connections {
 
 /// Serves until the future is dropped.
 pub async fn accept_connections(listener: TcpListener, store: Arc<Store>, context: NodeContext) -> Result<()> {
-    listener.set_nonblocking(true)?;
-    let listener = tokio::net::TcpListener::from_std(listener)?;
+    let listener = branchline_node::start_listening(listener)?;
     let connections = Connections::default();
     loop {
         let accepted = listener.accept().await.and_then(|(socket, _)| socket.into_std());

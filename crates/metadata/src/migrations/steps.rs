@@ -10,7 +10,6 @@ use serde_json::{Value, json};
 use super::writes_periods::convert_departure_times;
 use super::{Conversion, Migration};
 use crate::KEY_ROOT;
-use crate::records::ClusterRecord;
 
 const RELEASE_0_2: Version = Version::new(0, 2, 0);
 
@@ -24,6 +23,9 @@ pub(super) static MIGRATIONS: &[Migration] = &[
     Migration { release: RELEASE_0_2, table: "endpoints", convert_record: remove_forced_transfer },
     Migration { release: RELEASE_0_2, table: "branches", convert_record: add_scheduled_jobs },
     Migration { release: RELEASE_0_2, table: "databases", convert_record: remove_logging_collector },
+    Migration { release: RELEASE_0_2, table: "databases", convert_record: add_major_version },
+    Migration { release: RELEASE_0_2, table: "archiving-cursors", convert_record: remove_rewind_position },
+    Migration { release: RELEASE_0_2, table: "archiving", convert_record: remove_attempt_flags },
 ];
 
 /// Returns `None` for an absent or null field.
@@ -32,10 +34,9 @@ fn remove_field(object: &mut Value, name: &str) -> Option<Value> {
 }
 
 /// Releases before 0.2.0 read no `FormatRecord`. At their start they decode every key of the table of nodes, and print
-/// the value that fails. A running one requires its own encoding of the cluster's record in each request.
-fn exclude_unnumbered_releases(cluster: &mut Value, conversion: &mut Conversion) -> Result<()> {
+/// the value that fails.
+fn exclude_unnumbered_releases(_: &mut Value, conversion: &mut Conversion) -> Result<()> {
     conversion.put_entry(format!("{KEY_ROOT}nodes/minimum-release"), &"this cluster needs Branchline 0.2.0 or later");
-    conversion.put_value("cluster", &(), &ClusterRecord::deserialize(&*cluster).map_err(Error::corruption)?);
     Ok(())
 }
 
@@ -94,6 +95,24 @@ fn build_server_list(compute: &mut Value, _: &mut Conversion) -> Result<()> {
     }
     servers.extend(remove_field(compute, "standby").map(|standby| json!({"role": "standby", "spec": standby})));
     compute["servers"] = servers.into();
+    Ok(())
+}
+
+fn add_major_version(database: &mut Value, _: &mut Conversion) -> Result<()> {
+    database["postgres_major_version"] = 18.into();
+    Ok(())
+}
+
+fn remove_rewind_position(cursor: &mut Value, _: &mut Conversion) -> Result<()> {
+    remove_field(cursor, "rewound_from_lsn");
+    Ok(())
+}
+
+fn remove_attempt_flags(archiving: &mut Value, _: &mut Conversion) -> Result<()> {
+    for file in archiving.get_mut("pending_files").and_then(Value::as_array_mut).into_iter().flatten() {
+        remove_field(file, "is_in_progress");
+        remove_field(file, "may_exist");
+    }
     Ok(())
 }
 

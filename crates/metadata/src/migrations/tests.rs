@@ -109,6 +109,21 @@ async fn concurrent_and_interrupted_runs_convert_each_record_once() {
 }
 
 #[tokio::test]
+async fn format_advances_once_every_registered_node_has_the_release() {
+    let metadata = Metadata::create_in_memory();
+    runner::run_migrations(&metadata, &TEST_MIGRATIONS[..1]).await.unwrap();
+    for (name, version, expected_number) in [("b", "0.9.0", 1), ("a", "0.10.0", 1), ("b", "", 1), ("b", "0.10.1", 2)] {
+        let node = json!({
+            "name": name, "role": "gateway", "version": version, "failure_domain": "", "control_address": "",
+            "data_address": "", "is_reachable": false, "is_draining": false,
+        });
+        put_value(&metadata, "nodes", &name.to_owned(), node).await;
+        advance_format(&metadata, &TEST_MIGRATIONS).await.unwrap();
+        assert_eq!(metadata.get_required::<FormatRecord>(&()).await.unwrap().number, expected_number);
+    }
+}
+
+#[tokio::test]
 async fn format_of_a_later_release_is_refused() {
     assert!(MIGRATIONS.is_sorted_by_key(|migration| &migration.release));
     let metadata = Metadata::create_in_memory();
@@ -116,6 +131,19 @@ async fn format_of_a_later_release_is_refused() {
     metadata.put_record(&format).await.unwrap();
     let error = run_required_migrations(&metadata).await.unwrap_err();
     assert!(error.kind == ErrorKind::Refused && error.message.contains("Branchline 9.0.0 or later"), "{error}");
+    assert_eq!(run_rolling_migrations(&metadata).await, Err(error));
+}
+
+/// Those releases decode every key of the table.
+#[tokio::test]
+async fn releases_without_a_format_cannot_list_the_nodes() {
+    let metadata = Metadata::create_in_memory();
+    put_value(&metadata, "cluster", &(), json!({"restore_count": 0})).await;
+    run_required_migrations(&metadata).await.unwrap();
+    let (entries, _) = metadata.get_store().list_entries("branchline/v1/nodes/").await.unwrap();
+    let error = serde_json::from_slice::<NodeRecord>(&entries[0].value).unwrap_err();
+    assert!(error.to_string().contains("needs Branchline 0.2.0 or later"), "{error}");
+    assert!(metadata.list_records::<NodeRecord>(&()).await.unwrap().is_empty());
 }
 
 #[tokio::test]

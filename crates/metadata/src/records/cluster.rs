@@ -22,7 +22,7 @@ pub struct ClusterRecord {
     #[serde(default)]
     pub restore_nonce: u64,
     /// A node knew a later state of etcd. Nodes that do not must refuse this one too, also once its revision has grown.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    #[serde(default)]
     pub is_rolled_back: bool,
 }
 define_record!(ClusterRecord, "cluster", (), |_cluster| ());

@@ -8,6 +8,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::define_record;
 
+/// The only major version that this release runs.
+pub const POSTGRES_MAJOR_VERSION: u32 = 18;
 /// How long a deletion or a shortening of the retention can be undone.
 pub const UNDO_WINDOW: Duration = Duration::from_secs(86_400);
 
@@ -37,6 +39,8 @@ pub struct DatabaseRecord {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub access_rules: Option<String>,
     pub wal_segment_bytes: u32,
+    /// The format of the pages and the WAL of all its branches.
+    pub postgres_major_version: u32,
     /// The bootstrap superuser.
     pub superuser: String,
     pub superuser_password: Secret,
@@ -56,6 +60,16 @@ pub struct PreviousRetention {
 }
 
 impl DatabaseRecord {
+    pub fn check_major_version(&self) -> Result<(), Error> {
+        match self.postgres_major_version {
+            POSTGRES_MAJOR_VERSION => Ok(()),
+            other => Err(Error::refused(format!(
+                "database {} has PostgreSQL {other}, and this release runs only {POSTGRES_MAJOR_VERSION}",
+                self.name
+            ))),
+        }
+    }
+
     pub fn get_rotation_number(&self) -> u64 {
         self.password_rotation.as_ref().map_or(0, |rotation| rotation.number)
     }

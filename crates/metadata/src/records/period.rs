@@ -1,6 +1,6 @@
-//! Periods of etcd's history. Each start of a node begins one, as does its first write after a long disconnection.
+//! Periods of etcd's history. A process writes only in a period that began after it connected to etcd.
 //!
-//! An etcd that has gone back in time repeats revisions once a node without evidence uses it. That node's start closes
+//! An etcd that has gone back in time repeats revisions once a node without evidence uses it. That node closes
 //! the old period too early, which every node that saw a later revision can tell. The keys are below `LAST_CHANGE_KEY`,
 //! so a watch of that key sees them in order.
 
@@ -8,18 +8,23 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Revision, Versioned, define_record};
 
-/// A position that is more starts old than this is checked only by its revision.
+/// A position that is more periods old than this is checked only by its revision.
 const CLOSED_PERIOD_COUNT: u64 = 4096;
 
-/// The current period. Running nodes require its exact bytes.
+/// The current period. Running nodes require its exact bytes. Release 204a753 had the fields in the other order, which
+/// fences its processes from the first start of a later one.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PeriodRecord {
-    pub number: u64,
     pub nonce: u64,
+    pub number: u64,
 }
 define_record!(PeriodRecord, "last-change/period", (), |_period| ());
 
 impl PeriodRecord {
+    pub fn generate_successor(&self) -> Self {
+        Self { number: self.number + 1, nonce: rand::random() }
+    }
+
     pub fn get_closed_key(&self) -> u64 {
         self.number % CLOSED_PERIOD_COUNT
     }

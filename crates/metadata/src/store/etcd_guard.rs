@@ -35,6 +35,53 @@ pub struct EtcdGuard {
     violation_message: Mutex<Option<String>>,
 }
 
+/// Admits a connection's writes only in a period that began after the connection did.
+///
+/// etcd goes back in time only by a restart, which closes its connections. So no write extends a period whose later
+/// revisions were lost, however little its process has seen. A gRPC proxy hides the restart, but not the new Raft term.
+#[derive(Default)]
+pub(super) struct WriteBarrier {
+    /// Lets one request end the period.
+    pub lock: tokio::sync::Mutex<()>,
+    observation: Mutex<Option<TermObservation>>,
+}
+
+struct TermObservation {
+    raft_term: u64,
+    first_period_number: u64,
+    has_later_period: bool,
+}
+
+impl WriteBarrier {
+    pub fn observe_period(&self, raft_term: u64, period: PeriodRecord) {
+        let first_period_number = period.number;
+        match &mut *self.observation.lock() {
+            Some(term) if term.raft_term == raft_term => {
+                term.has_later_period |= period.number > term.first_period_number
+            }
+            other => *other = Some(TermObservation { raft_term, first_period_number, has_later_period: false }),
+        }
+    }
+
+    pub fn is_open(&self) -> bool {
+        self.observation.lock().as_ref().is_some_and(|term| term.has_later_period)
+    }
+}
+
+/// `has_exact_end` requires that no write has followed `position`, which holds for the first writer on an old etcd.
+pub(super) fn build_period_end(position: HistoryPosition, has_exact_end: bool) -> TxnRequest {
+    let HistoryPosition { period, revision } = position;
+    let closed = ClosedPeriodRecord { period, last_revision: has_exact_end.then_some(revision) };
+    let mut compare = vec![compare_record(&period)];
+    compare.extend(has_exact_end.then(|| Compare::for_revision(LAST_CHANGE_KEY.into(), COMPARE_EQUAL, revision)));
+    let success = vec![
+        RequestOp::put_value(format_key::<ClosedPeriodRecord>(&closed.get_key()), encode_record(&closed)),
+        RequestOp::put_value(format_key::<PeriodRecord>(&()), encode_record(&period.generate_successor())),
+        RequestOp::put_value(LAST_CHANGE_KEY.into(), Vec::new()),
+    ];
+    TxnRequest { compare, success, failure: Vec::new() }
+}
+
 /// The conditions of one request.
 pub(super) struct Requirement {
     cluster: ClusterRecord,
@@ -46,7 +93,7 @@ pub(super) struct Requirement {
 pub(super) enum Verdict {
     /// The request succeeded, or only the caller's own conditions failed.
     Satisfied,
-    /// A node has started, and the request was not applied. It can be repeated from this position.
+    /// The period has ended, and the request was not applied. It can be repeated from this position.
     LaterPeriod(HistoryPosition),
     Violated(Violation),
 }

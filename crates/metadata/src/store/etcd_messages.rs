@@ -12,6 +12,8 @@ pub struct Empty {}
 pub struct ResponseHeader {
     #[prost(int64, tag = "3")]
     pub revision: i64,
+    #[prost(uint64, tag = "4")]
+    pub raft_term: u64,
 }
 
 #[derive(Clone, Message)]
@@ -31,11 +33,17 @@ pub struct KeyRange {
     pub key: String,
     #[prost(string, tag = "2")]
     pub range_end: String,
+    /// 0 for no limit, and in a deletion.
+    #[prost(int64, tag = "3")]
+    pub limit: i64,
+    /// 0 for the latest revision, and in a deletion.
+    #[prost(int64, tag = "4")]
+    pub revision: i64,
 }
 
 impl KeyRange {
     pub fn for_key(key: String) -> Self {
-        Self { key, range_end: String::new() }
+        Self { key, ..Self::default() }
     }
 }
 
@@ -45,6 +53,8 @@ pub struct RangeResponse {
     pub header: ResponseHeader,
     #[prost(message, repeated, tag = "2")]
     pub kvs: Vec<KeyValue>,
+    #[prost(bool, tag = "3")]
+    pub has_more: bool,
 }
 
 #[derive(Clone, Message)]
@@ -117,6 +127,12 @@ pub struct TxnRequest {
     pub failure: Vec<RequestOp>,
 }
 
+impl TxnRequest {
+    pub fn has_put(&self, key: &str) -> bool {
+        self.success.iter().any(|operation| operation.put.as_ref().is_some_and(|put| put.key == key))
+    }
+}
+
 #[derive(Clone, Message)]
 pub struct TxnResponse {
     #[prost(message, required, tag = "1")]
@@ -155,6 +171,8 @@ pub struct WatchEvent {
 pub struct WatchResponse {
     #[prost(bool, tag = "4")]
     pub canceled: bool,
+    #[prost(int64, tag = "5")]
+    pub compact_revision: i64,
     #[prost(string, tag = "6")]
     pub cancel_reason: String,
     #[prost(message, repeated, tag = "11")]
@@ -175,4 +193,15 @@ pub struct AuthRequest {
 pub struct AuthenticateResponse {
     #[prost(string, tag = "2")]
     pub token: String,
+}
+
+#[derive(Clone, Message)]
+pub struct StatusResponse {
+    #[prost(string, tag = "2")]
+    pub version: String,
+    #[prost(uint64, tag = "3")]
+    pub database_bytes: u64,
+    /// Includes the alarms of all members, such as `memberID:1 alarm:NOSPACE`.
+    #[prost(string, repeated, tag = "8")]
+    pub errors: Vec<String>,
 }

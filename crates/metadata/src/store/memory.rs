@@ -31,7 +31,7 @@ impl Watcher {
     /// Returns false once the stream is dropped.
     fn send_events(&self, events: &[Event]) -> bool {
         let is_watched = |event: &&Event| {
-            let (Event::Put(Entry { key, .. }) | Event::Delete { key }) = event;
+            let (Event::Put(Entry { key, .. }) | Event::Delete { key, .. }) = event;
             key.starts_with(&self.prefix)
         };
         let events: Vec<_> = events.iter().filter(is_watched).cloned().collect();
@@ -85,7 +85,7 @@ impl Store for MemoryStore {
                 Operation::DeletePrefix { prefix } => {
                     for Entry { key, .. } in state.list_entries(&prefix) {
                         state.entries.remove(&key);
-                        events.push(Event::Delete { key });
+                        events.push(Event::Delete { key, revision });
                     }
                 }
             }

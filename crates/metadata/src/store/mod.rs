@@ -1,12 +1,16 @@
 //! The untyped key-value interface, so that simulation can replace etcd.
 
 pub mod etcd;
+mod etcd_connection;
 pub mod etcd_guard;
 mod etcd_messages;
+mod etcd_version;
+mod follower;
 pub mod memory;
 
 use async_trait::async_trait;
 use branchline_types::Result;
+pub use follower::{PrefixFollower, Update};
 use futures::stream::BoxStream;
 use serde::{Deserialize, Serialize};
 
@@ -47,7 +51,14 @@ pub enum Operation {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Event {
     Put(Entry),
-    Delete { key: String },
+    Delete { key: String, revision: Revision },
+}
+
+impl Event {
+    pub fn get_revision(&self) -> Revision {
+        let (Self::Put(Entry { revision, .. }) | Self::Delete { revision, .. }) = self;
+        *revision
+    }
 }
 
 /// Each item holds whole transactions.
@@ -66,6 +77,7 @@ pub trait Store: Send + Sync {
         operations: Vec<Operation>,
     ) -> Result<Option<Revision>>;
 
+    /// The call or its stream fails with `NotFound` if the history from `first_revision` is not available.
     async fn watch_entries(&self, prefix: &str, first_revision: Revision) -> Result<EventStream>;
 
     /// Tells whether requests fail although etcd answers, because it holds another cluster or an outdated state.

@@ -1,50 +1,16 @@
-//! Gives an ID to a new cluster, or to one of an earlier release. The first node to start does it.
+//! Gives an ID to a cluster that has none. The first node to start does it.
 //!
 //! etcd gets the ID first, together with a `PendingBucketRecord`, and then the bucket. So a marker always proves that
 //! its cluster's etcd has had the ID, and any node with the same `[object_store]` section can resume the assignment.
 
-use branchline_metadata::records::{ClusterRecord, DatabaseRecord, PendingBucketRecord};
+use branchline_metadata::records::{ClusterRecord, PendingBucketRecord};
 use branchline_metadata::store::etcd_guard::ROLLBACK_MESSAGE;
-use branchline_metadata::{Metadata, Transaction, Versioned, format_key};
-use branchline_metadata_backup::{EMPTY_ETCD_MESSAGE, MetadataSnapshot, has_backups};
-use branchline_objects::Bucket;
+use branchline_metadata::{Transaction, Versioned};
+use branchline_metadata_backup::{EMPTY_ETCD_MESSAGE, has_backups};
 use branchline_types::{ClusterId, Error, Result};
-use futures::TryStreamExt;
 
 use super::NodeStorage;
-
-/// Refuses a bucket of an earlier release that another cluster has used, or whose backup is newer than etcd.
-async fn check_unmarked_bucket(metadata: &Metadata, bucket: &Bucket, cluster: &ClusterRecord) -> Result<()> {
-    bucket.check_object_placement().await?;
-    let objects = bucket.get_unverified_store();
-    let copy = Metadata::create_in_memory();
-    let mut backup_position = None;
-    if has_backups(&objects).await? {
-        let snapshot = MetadataSnapshot::load_latest(&objects, None).await?;
-        snapshot.restore_into(&copy).await?;
-        backup_position = Some((snapshot.sequence.restore_count, snapshot.sequence.revision));
-    }
-    let saved_databases = copy.list_records::<DatabaseRecord>(&()).await?;
-    let databases = metadata.list_records::<DatabaseRecord>(&()).await?;
-    let (_, revision) = metadata.get_store().list_entries(&format_key::<ClusterRecord>(&())).await?;
-
-    // Database IDs are random, so they identify a cluster that has no ID.
-    let is_own_backup = saved_databases.iter().any(|saved| databases.iter().any(|database| database.id == saved.id));
-    let has_no_database = databases.iter().all(|database| !database.is_ready);
-    if (is_own_backup || has_no_database) && backup_position > Some((cluster.restore_count, revision)) {
-        return Err(Error::refused(format!("the object store has a later metadata backup: {ROLLBACK_MESSAGE}")));
-    }
-    if has_no_database && (is_own_backup || saved_databases.is_empty()) {
-        return Ok(());
-    }
-    for database in &databases {
-        let mut listing = objects.list(Some(&database.id.get_object_prefix().into()));
-        if listing.try_next().await.map_err(Error::unavailable)?.is_some() {
-            return Ok(());
-        }
-    }
-    Err(Error::refused("etcd and the bucket have no database in common; correct the [etcd] or [object_store] section"))
-}
+use super::adoption::{check_unmarked_bucket, check_unmarked_journal};
 
 async fn check_assignment(storage: &NodeStorage<'_>, cluster: Option<&ClusterRecord>) -> Result<()> {
     let bucket = storage.bucket;
@@ -58,7 +24,7 @@ async fn check_assignment(storage: &NodeStorage<'_>, cluster: Option<&ClusterRec
         None if has_backups(&bucket.get_unverified_store()).await? || has_id => Err(Error::refused(EMPTY_ETCD_MESSAGE)),
         None => Ok(()),
     }?;
-    storage.check_earlier_journal().await
+    check_unmarked_journal(storage).await
 }
 
 async fn start_assignment(storage: &NodeStorage<'_>, cluster: Option<Versioned<ClusterRecord>>) -> Result<()> {

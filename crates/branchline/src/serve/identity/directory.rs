@@ -24,11 +24,9 @@ pub struct EtcdPosition {
     pub restore_count: u32,
     pub restore_nonce: u64,
     pub revision: Revision,
-    #[serde(default)]
-    pub period: Option<PeriodRecord>,
+    pub period: PeriodRecord,
     /// A hash of the node's `cluster_secret` at that time.
-    #[serde(default)]
-    pub secret_hash: Option<String>,
+    pub secret_hash: String,
 }
 
 impl EtcdPosition {
@@ -40,7 +38,7 @@ impl EtcdPosition {
 
 pub struct DataDirectory {
     pub path: PathBuf,
-    /// `None` in a new directory, and in one of an earlier release.
+    /// `None` until the directory's node has joined a cluster.
     pub cluster_id: Option<ClusterId>,
     pub position: Option<EtcdPosition>,
     secret_hash: String,
@@ -74,7 +72,7 @@ impl DataDirectory {
         let Some(position) = self.position.as_ref().filter(|position| !position.is_in_history_of(cluster)) else {
             return Ok(());
         };
-        if position.secret_hash.as_ref().is_none_or(|hash| *hash == self.secret_hash) {
+        if position.secret_hash == self.secret_hash {
             return Ok(());
         }
         Err(Error::refused(format!(
@@ -97,8 +95,8 @@ impl DataDirectory {
         let mut has_failed = false;
         loop {
             let HistoryPosition { period, revision } = *positions.borrow_and_update();
-            let secret_hash = Some(self.secret_hash.clone());
-            let position = EtcdPosition { restore_count, restore_nonce, revision, period: Some(period), secret_hash };
+            let secret_hash = self.secret_hash.clone();
+            let position = EtcdPosition { restore_count, restore_nonce, revision, period, secret_hash };
             let json = serde_json::to_string(&position).expect("a position serializes as JSON");
             let path = self.path.join(POSITION_FILE_NAME);
             let write_file = move || {

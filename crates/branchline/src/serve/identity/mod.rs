@@ -3,12 +3,12 @@
 //! Nodes delete what etcd does not refer to, so a service starts only after these checks. `EtcdGuard` and `ClusterBucket`
 //! keep them in force while it runs.
 
+mod adoption;
 mod assignment;
 mod directory;
 mod first_upload;
 mod location;
 mod period;
-mod reconnection;
 #[cfg(test)]
 mod tests;
 
@@ -16,17 +16,15 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
-use branchline_log::has_foreign_journal;
 use branchline_metadata::migrations::{check_format, run_required_migrations};
-use branchline_metadata::records::{BucketLocationRecord, ClusterRecord, HistoryPosition, NodeRecord};
+use branchline_metadata::records::{BucketLocationRecord, ClusterRecord, HistoryPosition};
 use branchline_metadata::store::etcd_guard::{EtcdGuard, LAST_CHANGE_KEY, ROLLBACK_MESSAGE};
-use branchline_metadata::{Metadata, Revision, Transaction};
+use branchline_metadata::{Metadata, Revision, Transaction, retry_while_unavailable};
 use branchline_metadata_backup::find_latest_sequence;
 use branchline_objects::{Bucket, ClusterBucket};
 use branchline_types::{ClusterId, Error, Result};
 pub use directory::DataDirectory;
 use object_store::ObjectStore;
-pub use reconnection::ReconnectionStore;
 use tokio::time::{sleep, timeout};
 
 use self::first_upload::FirstUploadCheck;
@@ -137,29 +135,11 @@ impl Membership {
 }
 
 impl NodeStorage<'_> {
-    /// A journal of an earlier release has no cluster ID, so etcd must know the node's address, disk or databases.
-    async fn check_earlier_journal(&self) -> Result<()> {
-        if self.directory.cluster_id.is_some() {
-            return Ok(());
-        }
-        let nodes = self.metadata.list_records::<NodeRecord>(&()).await?;
-        if nodes.iter().any(|node| node.control_address == self.control_address)
-            || !has_foreign_journal(&self.directory.path, self.metadata).await?
-        {
-            return Ok(());
-        }
-        Err(Error::refused(format!(
-            "the journal in {} holds only databases that etcd does not know; correct the configuration file, run \
-             `branchline metadata restore` if etcd was lost, or empty the directory if those databases were deleted",
-            self.directory.path.display()
-        )))
-    }
-
     /// Returns the cluster, and the position of this start in etcd's history.
     async fn check_storage(&self) -> Result<(Membership, HistoryPosition)> {
         check_format(self.metadata).await?;
         let (cluster, cluster_id) = assignment::ensure_cluster_id(self).await?;
-        self.check_earlier_journal().await?;
+        adoption::check_unmarked_journal(self).await?;
         self.directory.check_restored_cluster(&cluster)?;
         if cluster.is_rolled_back {
             return Err(Error::refused(ROLLBACK_MESSAGE));
@@ -209,29 +189,17 @@ impl NodeStorage<'_> {
                 "etcd is at revision {revision}, but this node or the metadata backup has seen revision {known_revision}"
             )));
         }
-        let known_position = position
-            .and_then(|position| Some(HistoryPosition { period: position.period?, revision: position.revision }));
-        let position = period::begin_period(self.metadata, &cluster, known_position).await?;
-        run_required_migrations(self.metadata).await?;
-        Ok((membership, position))
+        let known_position =
+            position.map(|position| HistoryPosition { period: position.period, revision: position.revision });
+        Ok((membership, period::begin_period(self.metadata, &cluster, known_position).await?))
     }
 
     /// Waits until the checks pass or fail. Afterwards `guard` admits only this cluster's etcd.
     pub async fn join_cluster(self, guard: &EtcdGuard) -> Result<Membership> {
-        let mut reported_error = None;
-        let (mut membership, position) = loop {
-            match self.check_storage().await {
-                Err(error) if error.is_retryable() => {
-                    if reported_error.replace(error.clone()).as_ref() != Some(&error) {
-                        tracing::warn!(%error, "waiting for etcd and the object store");
-                    }
-                    sleep(RETRY_INTERVAL).await;
-                }
-                result => break result?,
-            }
-        };
+        let (mut membership, position) = retry_while_unavailable(|| self.check_storage()).await?;
         self.directory.write_cluster_id(membership.cluster_id)?;
         guard.require_cluster(membership.cluster, position);
+        retry_while_unavailable(|| run_required_migrations(self.metadata)).await?;
         tokio::spawn(self.directory.record_positions(membership.cluster, guard.subscribe_position()));
         if membership.backup_revision.is_some() {
             // `monitor_bucket` repeats it after a failure, and logs the error.

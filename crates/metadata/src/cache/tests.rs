@@ -1,0 +1,119 @@
+//! A cache under broken watches, compaction and records that it cannot decode.
+
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::Duration;
+
+use async_trait::async_trait;
+use branchline_types::{DatabaseId, ErrorKind};
+use futures::StreamExt;
+use rand::prelude::*;
+use serde_json::json;
+
+use super::*;
+use crate::records::DatabaseNameRecord;
+use crate::store::memory::MemoryStore;
+use crate::store::{Condition, EventStream, Operation, Store};
+use crate::{Revision, Transaction};
+
+/// Each watch ends after three batches, and every fifth one finds its history compacted.
+#[derive(Default)]
+struct UnstableStore {
+    store: MemoryStore,
+    watch_count: AtomicUsize,
+    listing_count: AtomicUsize,
+}
+
+#[async_trait]
+impl Store for UnstableStore {
+    async fn get_entry(&self, key: &str) -> Result<Option<Entry>> {
+        self.store.get_entry(key).await
+    }
+
+    async fn list_entries(&self, prefix: &str) -> Result<(Vec<Entry>, Revision)> {
+        self.listing_count.fetch_add(1, Ordering::Relaxed);
+        self.store.list_entries(prefix).await
+    }
+
+    async fn commit_transaction(
+        &self,
+        conditions: Vec<Condition>,
+        operations: Vec<Operation>,
+    ) -> Result<Option<Revision>> {
+        self.store.commit_transaction(conditions, operations).await
+    }
+
+    async fn watch_entries(&self, prefix: &str, first_revision: Revision) -> Result<EventStream> {
+        if self.watch_count.fetch_add(1, Ordering::Relaxed) % 5 == 4 {
+            return Err(Error::not_found("compacted"));
+        }
+        Ok(self.store.watch_entries(prefix, first_revision).await?.take(3).boxed())
+    }
+}
+
+async fn put_bytes(metadata: &Metadata, name: &String, value: Vec<u8>) {
+    let put = Operation::Put { key: format_key::<DatabaseNameRecord>(name), value };
+    metadata.get_store().commit_transaction(Vec::new(), vec![put]).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn cache_follows_a_model_and_lists_only_after_compaction() {
+    for seed in 0..20 {
+        let mut random = StdRng::seed_from_u64(seed);
+        let store = Arc::new(UnstableStore::default());
+        let metadata = Metadata::new(store.clone());
+        let cache = metadata.watch_table::<DatabaseNameRecord>().await.unwrap();
+        let mut changes = cache.subscribe_changes();
+        // `None` is a value that cannot be decoded.
+        let mut model: BTreeMap<String, Option<DatabaseId>> = BTreeMap::new();
+        for _ in 0..30 {
+            let mut deleted_names = Vec::new();
+            for _ in 0..random.random_range(1..8) {
+                let (name, id) = (random.random_range(0..6).to_string(), DatabaseId(random.random()));
+                if random.random_bool(0.2) {
+                    let deletion = Transaction::new().delete_record::<DatabaseNameRecord>(&name);
+                    metadata.commit_transaction(deletion).await.unwrap();
+                    model.remove(&name);
+                    deleted_names.push(name);
+                } else if random.random_bool(0.3) {
+                    put_bytes(&metadata, &name, vec![0xff]).await;
+                    model.insert(name, None);
+                } else {
+                    metadata.put_record(&DatabaseNameRecord { name: name.clone(), id }).await.unwrap();
+                    model.insert(name, Some(id));
+                }
+            }
+            tokio::time::sleep(Duration::from_secs(60)).await;
+            for name in (0..6).map(|index| index.to_string()) {
+                let actual =
+                    cache.require_complete(&name).ok().map(|()| cache.get_record(&name).map(|record| record.id));
+                assert_eq!(actual, model.get(&name).map_or(Some(None), |id| id.map(Some)), "seed={seed} name={name}");
+            }
+            while let Ok(change) = changes.try_recv() {
+                assert!(
+                    !matches!(change, Change::Delete(record) if !deleted_names.contains(&record.name)),
+                    "seed={seed}"
+                );
+            }
+        }
+        let [watch_count, listing_count] =
+            [&store.watch_count, &store.listing_count].map(|count| count.load(Ordering::Relaxed));
+        assert_eq!(listing_count, 1 + watch_count / 5, "seed={seed}");
+        let listing = metadata.list_records::<DatabaseNameRecord>(&()).await;
+        assert_eq!(listing.is_ok(), model.values().all(Option::is_some), "seed={seed}");
+        let known = metadata.list_known_records::<DatabaseNameRecord>(&()).await.unwrap();
+        assert!(known.iter().map(|record| record.id).eq(model.into_values().flatten()), "seed={seed}");
+    }
+}
+
+#[tokio::test]
+async fn record_with_an_unknown_field_is_read_but_not_rewritten() {
+    let (metadata, name) = (Metadata::create_in_memory(), "shop".to_owned());
+    let value = json!({"name": name, "id": DatabaseId(1), "region": "north"});
+    put_bytes(&metadata, &name, value.to_string().into_bytes()).await;
+    let record = metadata.watch_table::<DatabaseNameRecord>().await.unwrap().get_record(&name).unwrap();
+    let transaction = Transaction::new().require_unchanged(&record);
+    let error = metadata.commit_transaction(transaction.clone().put_record(&record.value)).await.unwrap_err();
+    assert!(error.kind == ErrorKind::Refused && error.message.contains("`region`"), "{error}");
+    let deletion = transaction.delete_record::<DatabaseNameRecord>(&name);
+    assert!(metadata.commit_transaction(deletion).await.unwrap().is_some());
+}
