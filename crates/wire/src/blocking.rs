@@ -85,7 +85,7 @@ impl Connection {
         Self::connect_all(&[address], credential, poll_interval, check_wait).swap_remove(0)
     }
 
-    /// Like `connect_while` for each of `addresses`. Their round trips overlap, except the last one of a TLS handshake.
+    /// Like `connect_while` for each of `addresses`. Their round trips overlap.
     pub fn connect_all(
         addresses: &[&str],
         credential: &Credential,
@@ -96,9 +96,16 @@ impl Connection {
         let send_hello = |(socket, address): (Result<TcpStream>, &&str)| {
             let socket = socket?;
             wait_for_socket(&socket, &wait)?;
-            let mut connection = Self::start_handshake(socket, credential.start_session(address)?)?;
+            let session = credential.start_session(address)?;
+            let mut connection = Self::start_handshake(socket, session.clone())?;
             connection.writer.send_message(&Hello::new(credential))?;
-            Ok(connection)
+            Ok((connection, session))
+        };
+        // The session retains the `Hello` until then.
+        let finish_tls_handshake = |started: Result<(Self, Option<TlsSession>)>| {
+            let (mut connection, session) = started?;
+            connection.exchange_bytes_while(&wait, |_| session.as_ref().is_some_and(TlsSession::is_handshaking))?;
+            connection.writer.flush_frames().map(|()| connection)
         };
         let receive_scope = |(connection, address): (Result<Self>, &&str)| {
             let connection = connection.and_then(|mut connection| {
@@ -109,6 +116,7 @@ impl Connection {
         };
         let sockets: Vec<_> = addresses.iter().map(|address| start_socket(address)).collect();
         let connections: Vec<_> = sockets.into_iter().zip(addresses).map(send_hello).collect();
+        let connections: Vec<_> = connections.into_iter().map(finish_tls_handshake).collect();
         connections.into_iter().zip(addresses).map(receive_scope).collect()
     }
 
@@ -148,16 +156,25 @@ impl Connection {
         })
     }
 
-    /// Meanwhile it sends the queued frames, and the messages of the TLS handshake.
     fn receive_first_message<T: DeserializeOwned>(&mut self, wait: &HandshakeWait<'_>) -> Result<T> {
-        while !self.reader.has_frame() {
+        self.exchange_bytes_while(wait, |reader| !reader.has_frame())?;
+        self.reader.receive_message()
+    }
+
+    /// Reads, and sends the queued frames and the messages of the TLS handshake.
+    fn exchange_bytes_while(
+        &mut self,
+        wait: &HandshakeWait<'_>,
+        is_pending: impl Fn(&FrameReader) -> bool,
+    ) -> Result<()> {
+        while is_pending(&self.reader) {
             self.writer.flush_frames()?;
             wait.retry_attempt(|timeout| {
                 self.reader.socket.set_read_timeout(Some(timeout))?;
                 self.reader.read_socket()
             })?;
         }
-        self.reader.receive_message()
+        Ok(())
     }
 
     fn finish_handshake(mut self, max_frame_bytes: usize) -> Result<Self> {

@@ -38,6 +38,10 @@ impl TlsSession {
         self.0.lock().expect("no holder panics")
     }
 
+    pub fn is_handshaking(&self) -> bool {
+        self.lock_connection().is_handshaking()
+    }
+
     pub fn has_peer_certificate(&self) -> bool {
         self.lock_connection().peer_certificates().is_some()
     }

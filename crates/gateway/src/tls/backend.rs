@@ -12,7 +12,7 @@ use tokio_rustls::rustls::client::danger::{HandshakeSignatureValid, ServerCertVe
 use tokio_rustls::rustls::crypto::aws_lc_rs::default_provider;
 use tokio_rustls::rustls::crypto::{WebPkiSupportedAlgorithms, verify_tls12_signature, verify_tls13_signature};
 use tokio_rustls::rustls::pki_types::{CertificateDer, ServerName, UnixTime};
-use tokio_rustls::rustls::{ClientConfig, DigitallySignedStruct, Error, SignatureScheme};
+use tokio_rustls::rustls::{ClientConfig, DigitallySignedStruct, Error, NamedGroup, SignatureScheme};
 use tokio_rustls::{TlsConnector, TlsStream};
 
 use super::hash_certificate;
@@ -26,7 +26,10 @@ pub struct BackendTls(Option<TlsConnector>);
 
 impl BackendTls {
     pub fn new(allow_plaintext: bool) -> Self {
-        let provider = Arc::new(default_provider());
+        let mut provider = default_provider();
+        // The first group's key share must be one that PostgreSQL's default `ssl_groups` has, or it costs a round trip.
+        provider.kx_groups.sort_by_key(|group| group.name() != NamedGroup::X25519);
+        let provider = Arc::new(provider);
         let verifier = Arc::new(KeyPossessionVerifier(provider.signature_verification_algorithms));
         let builder = ClientConfig::builder_with_provider(provider).with_safe_default_protocol_versions();
         let builder = builder.expect("the default provider supports the default versions");
