@@ -86,6 +86,7 @@ async fn report_state(server: &Server, status: &StatusPublisher) {
         postgres_version: server.admin.get_server_version(),
         ignored_settings: server.ignored_settings.clone(),
         missing_settings: missing_settings.clone(),
+        emptied_unlogged_relation_count: server.emptied_relation_count.get().copied().unwrap_or(0),
     };
     let mut last_lease_time = Instant::now();
     loop {

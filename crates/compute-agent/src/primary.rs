@@ -270,7 +270,11 @@ async fn start_server(
             append_file(writer, &control, end, SNAPSHOT_PATH, &snapshot.encode_after(end.lsn)).ok();
             return Err(error);
         }
-        (result, None) => result?,
+        (result, None) => {
+            let started = result?;
+            started.report_emptied_relations().await?;
+            started
+        }
     };
     stopwatch.finish_phase("postgres");
     tokio::select! {

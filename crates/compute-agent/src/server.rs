@@ -1,6 +1,6 @@
 //! One PostgreSQL server with its disposable directory, whether primary or standby.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use branchline_compute_shared::SharedServer;
@@ -9,6 +9,7 @@ use branchline_types::{BranchId, PAGE_SIZE, Result};
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::admin::AdminSessions;
+use crate::blocking::run_blocking;
 use crate::cache_memory::{Reservation, release_cache};
 use crate::directory::ServerDirectory;
 use crate::hot_set::Warmer;
@@ -16,8 +17,9 @@ use crate::huge_pages::HugePages;
 use crate::postmaster::Postmaster;
 use crate::records::Records;
 use crate::routes::RouteTable;
+use crate::server_logs::BranchLog;
 use crate::settings::Settings;
-use crate::unlogged::{Staging, UnloggedSender};
+use crate::unlogged::{Staging, UnloggedFiles, UnloggedSender};
 use crate::wal_service::WalService;
 
 const BACKUP_POLL_INTERVAL: Duration = Duration::from_millis(20);
@@ -100,7 +102,10 @@ pub struct Server {
     /// Held from the check of a conditional call until its end.
     pub conditional_call_lock: tokio::sync::Mutex<()>,
     pub warmer: Warmer,
+    pub log: BranchLog,
     pub unlogged: UnloggedSender,
+    /// The unlogged relations that were empty at the start. It is unset if they kept their rows.
+    pub emptied_relation_count: OnceLock<usize>,
     pub _staging: Arc<Staging>,
     pub postmaster: Postmaster,
     pub shared: Arc<SharedServer>,
@@ -115,6 +120,25 @@ impl Server {
         let accessed_page_count = statistics.hit_count + statistics.miss_count + written_wal_bytes / PAGE_SIZE as u64;
         let used_page_count = accessed_page_count.max(self.warmer.get_progress().total_page_count as u64);
         self.huge_pages.poll_allocation(&self.admin, used_page_count)
+    }
+
+    pub async fn count_unlogged_relations(&self) -> Result<usize> {
+        let files = UnloggedFiles { shared: self.shared.clone(), directory: self.directory.clone() };
+        run_blocking(move || files.count_relations()).await
+    }
+
+    /// Every primary that got neither a snapshot nor a swap's copy must call it before its first client.
+    pub async fn report_emptied_relations(&self) -> Result<()> {
+        let count = self.count_unlogged_relations().await?;
+        if *self.emptied_relation_count.get_or_init(|| count) > 0 {
+            let message = format!(
+                "this start has emptied {count} unlogged relations, because it follows neither a clean stop nor a completed \
+                swap of the branch"
+            );
+            tracing::warn!(name = self.log.name, "{message}");
+            self.log.append_line(format!("WARNING:  {message}"));
+        }
+        Ok(())
     }
 
     /// Returns once each commit that passed the write fence is durable. It has no timeout.

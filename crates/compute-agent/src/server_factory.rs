@@ -235,7 +235,7 @@ impl PreparedServer<'_> {
             Ok(command)
         })
         .await?;
-        let postmaster = Postmaster::spawn(command, &directory, Some(shared.clone()), Some(self.log)).await?;
+        let postmaster = Postmaster::spawn(command, &directory, Some(shared.clone()), Some(self.log.clone())).await?;
         factory.cpu_shares.add_server(&postmaster);
         let admin = Arc::new(AdminSessions::new(directory.open_socket_directory()?, port, database.superuser));
         let readiness = postmaster.wait_until_ready().await;
@@ -264,6 +264,8 @@ impl PreparedServer<'_> {
             unlogged: UnloggedSender::new(unlogged_files.clone(), admin.clone(), read_lsn),
             _staging: factory.unlogged_stagings.register_server(postmaster.get_pid(), unlogged_files)?,
             admin,
+            log: self.log,
+            emptied_relation_count: Default::default(),
             wal_service,
             huge_pages: HugePages::new(shared_buffer_bytes),
             user_settings: database.settings,

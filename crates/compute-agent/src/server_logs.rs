@@ -29,6 +29,7 @@ impl LineBuffer {
     }
 }
 
+#[derive(Clone)]
 pub struct BranchLog {
     /// `DATABASE/BRANCH`.
     pub name: String,

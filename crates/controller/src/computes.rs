@@ -26,6 +26,7 @@ pub struct RunningCompute {
     pub postgres_version: String,
     pub ignored_settings: Vec<String>,
     pub missing_settings: Vec<String>,
+    pub emptied_unlogged_relation_count: usize,
 }
 
 impl RunningCompute {
@@ -38,6 +39,7 @@ impl RunningCompute {
             postgres_version,
             ignored_settings,
             missing_settings,
+            emptied_unlogged_relation_count,
         } = state.clone()
         else {
             return None;
@@ -52,6 +54,7 @@ impl RunningCompute {
             postgres_version,
             ignored_settings,
             missing_settings,
+            emptied_unlogged_relation_count,
         })
     }
 }

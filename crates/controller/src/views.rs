@@ -141,6 +141,7 @@ pub async fn list_branches(
                 started_at: compute.started_at,
                 postgres_version: compute.postgres_version.clone(),
                 ignored_settings: compute.ignored_settings.clone(),
+                emptied_unlogged_relation_count: compute.emptied_unlogged_relation_count,
                 backpressure: backpressure.clone(),
             }),
             assignment: primaries

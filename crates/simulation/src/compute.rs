@@ -142,6 +142,7 @@ impl Agent {
             postgres_version,
             ignored_settings: Vec::new(),
             missing_settings: Vec::new(),
+            emptied_unlogged_relation_count: 0,
         });
         let idle_time = Instant::now() + MAX_ACTIVE_DURATION.mul_f64(rand::random());
         while self.oracle.lock().is_root(record.branch) || Instant::now() < idle_time {

@@ -122,6 +122,7 @@ pub async fn report_statuses(metadata: Metadata) -> Result<()> {
                 postgres_version,
                 ignored_settings: Vec::new(),
                 missing_settings: Vec::new(),
+                emptied_unlogged_relation_count: 0,
             },
             is_queued: false,
             is_stalled: false,

@@ -211,7 +211,11 @@ fn format_server(branch: &Branch) -> String {
         let backpressure = compute.backpressure.as_ref().map(|cause| format!(", writes slowed by {cause}"));
         let names = compute.ignored_settings.join(", ");
         let ignored = if names.is_empty() { names } else { format!(", RUNNING WITHOUT {names}") };
-        format!("{}, PID {}{}{ignored}", compute.node, compute.pid, backpressure.unwrap_or_default())
+        let emptied = match compute.emptied_unlogged_relation_count {
+            0 => String::new(),
+            count => format!(", emptied {count} unlogged relations at its start"),
+        };
+        format!("{}, PID {}{}{ignored}{emptied}", compute.node, compute.pid, backpressure.unwrap_or_default())
     })
 }
 

@@ -64,6 +64,7 @@ impl Standby {
             }
             tracing::debug!(target: "swap_step", step = "failover_promotion");
             end_recovery(server, feed, &writer, &session, end, &mut stopwatch).await?;
+            server.report_emptied_relations().await?;
             let login_check = StartLoginCheck::begin(records, branch, &server.directory)?;
             prepare_for_clients(records, branch, server, login_check).await?;
             write_login_rules(&server.directory, true)?;

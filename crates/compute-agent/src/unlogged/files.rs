@@ -29,6 +29,14 @@ impl UnloggedFiles {
         Ok(paths.into_iter().filter(|path| !is_init_fork(&path) && relations.contains(&path.file.relation)).collect())
     }
 
+    /// Counts tables, indexes and sequences.
+    pub fn count_relations(&self) -> Result<usize> {
+        if self.shared.get_unlogged_state().get_list_version() == 0 {
+            return Ok(0);
+        }
+        Ok(self.directory.list_relation_files()?.iter().filter(|path| path.file.fork == Fork::Init).count())
+    }
+
     /// Returns `None` if the file was deleted.
     pub(super) fn count_blocks(&self, path: RelationPath) -> Result<Option<u32>> {
         match self.directory.get_data_path().join(path.to_string()).symlink_metadata() {

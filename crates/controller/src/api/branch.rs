@@ -147,6 +147,9 @@ pub struct Compute {
     pub postgres_version: String,
     /// The names of the settings that prevented the server's start or every login, and which it runs without.
     pub ignored_settings: Vec<String>,
+    /// The unlogged tables, indexes and sequences that the start at `started_at` has emptied, as after a crash.
+    #[serde(default)]
+    pub emptied_unlogged_relation_count: usize,
     /// Why the server's writes are being slowed, or null.
     pub backpressure: Option<String>,
 }

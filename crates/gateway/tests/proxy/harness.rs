@@ -101,6 +101,7 @@ pub async fn assign_server(metadata: &Metadata, branch: BranchId, server: Server
         postgres_version: "18".into(),
         ignored_settings: Vec::new(),
         missing_settings: Vec::new(),
+        emptied_unlogged_relation_count: 0,
     };
     let status = ComputeStatusRecord {
         branch,

@@ -157,6 +157,9 @@ pub enum ComputeState {
         /// Those of them whose ignored value is the database's own, and not one of `ALTER SYSTEM`.
         #[serde(default)]
         missing_settings: Vec<String>,
+        /// The unlogged relations whose rows this server's start did not keep.
+        #[serde(default)]
+        emptied_unlogged_relation_count: usize,
     },
     /// The server has lost its lease, and serves nothing until it regains it.
     WithoutLease,
