@@ -4,9 +4,7 @@ import contextlib
 import os
 import socket
 import struct
-import subprocess
 import time
-from pathlib import Path
 
 from reproductions.harness import (
     QueryFailure,
@@ -21,8 +19,9 @@ from reproductions.harness import (
 )
 from reproductions.support.access import CREATE_APPLICATION_ROLE, replace_login
 from reproductions.support.databases import SERIAL_TABLE, format_insert
+from reproductions.support.extensions import compile_library
 from reproductions.support.sessions import Database
-from reproductions.support.stock import STOCK_PORT, create_shared_directory, start_stock_server
+from reproductions.support.stock import STOCK_PORT, start_stock_server
 from reproductions.support.wire import encode_message, list_errors, open_wire_client
 
 CREATE_ORDERS = (
@@ -226,19 +225,10 @@ def check_refused_slot_alteration_through_read_only_endpoint_has_no_effect(conte
     return "the slot is unchanged"
 
 
-def compile_library(directory):
-    include_directory, library = Path(os.environ["POSTGRES_BIN_DIR"]).parent / "include", directory / "example.so"
-    (directory / "xlocale.h").write_text("#include <locale.h>\n")
-    includes = [f"-I{path}" for path in (directory, include_directory / "server", include_directory)]
-    command = ["cc", "-fPIC", "-shared", "-D_GNU_SOURCE", *includes, "-o", library, "-x", "c", "-"]
-    subprocess.run(command, input=SOURCE, text=True, check=True)
-    return library
-
-
 @define_case(timeout_seconds=90)
 def check_extension_cannot_initialize_page_through_read_only_endpoint(context):
     """Trigger: the extension gets its locked buffer from RBM_ZERO_AND_LOCK. Control: it calls LockBuffer."""
-    library = compile_library(create_shared_directory(context))
+    library = compile_library(context, SOURCE)
     database = Database(
         context,
         "CREATE TABLE orders AS SELECT 1 AS id",
@@ -251,7 +241,7 @@ def check_extension_cannot_initialize_page_through_read_only_endpoint(context):
 @define_case(timeout_seconds=90)
 def check_extension_cannot_add_page_through_read_only_endpoint(context):
     """Trigger: through `reads`, an extension reads a page in two ways, and adds one in seven. Control: through `writes`."""
-    library = compile_library(create_shared_directory(context))
+    library = compile_library(context, SOURCE)
     database = Database(
         context,
         "CREATE TABLE orders AS SELECT 1 AS id",
@@ -266,7 +256,7 @@ def check_extension_cannot_add_page_through_read_only_endpoint(context):
 
 
 def start_database_with_function(context, signature):
-    library = compile_library(create_shared_directory(context))
+    library = compile_library(context, SOURCE)
     create_function = f"CREATE FUNCTION {signature} RETURNS bool LANGUAGE c AS '{library}'"
     return Database(context, "CREATE TABLE orders AS SELECT 1 AS id", create_function)
 

@@ -8,6 +8,7 @@ from concurrent.futures import as_completed
 from pathlib import Path
 
 from reproductions.harness import (
+    REFUSED_EXIT_CODE,
     assert_equal,
     assert_true,
     define_case,
@@ -32,6 +33,7 @@ from reproductions.support.databases import (
     retry_query,
     start_database,
     wait_for_query,
+    wait_for_standby,
 )
 from reproductions.support.disasters import assert_rows_or_error
 from reproductions.support.disks import assert_production_survives
@@ -297,6 +299,10 @@ def check_swap_keeps_rows_with_many_unlogged_tables(context):
     result = cluster.run_command("swap", "shop/main", "--timeout", "60s", timeout_seconds=300)
     rows = try_query(uri, "SELECT count(*) FROM staging", timeout_seconds=60)
     assert_equal(f"unlogged rows after a swap with {result}", rows, [(1000,)])
+    assert_equal(f"exit code of {result}", result.exit_code, REFUSED_EXIT_CODE if context.should_inject_fault else 0)
+    assert_equal(
+        f"whether {result} names the cause", "80001 unlogged" in str(result.error), context.should_inject_fault
+    )
     return f"swap: {result}"
 
 
@@ -528,12 +534,38 @@ def begin_clean_restart(cluster):
     return agents_by_future[future], future.result()
 
 
-def assert_unlogged_row_count(uri):
-    assert_equal("unlogged row count", wait_for_query(uri, COUNT_UNLOGGED_ROWS, 60), [(UNLOGGED_ROW_COUNT,)])
+def assert_rows_or_report(cluster, uri, allowed_row_counts):
+    """Assert that `branch show` and the log report the unlogged table exactly if it is empty. Return its row count."""
+    rows = wait_for_query(uri, COUNT_UNLOGGED_ROWS, 60)
+    assert_true(rows in [[(count,)] for count in allowed_row_counts], f"unlogged {rows=}; {allowed_row_counts=}")
+    is_empty = rows == [(0,)]
+    reported_count = cluster.get_compute("shop").get("emptied_unlogged_relation_count")
+    assert_equal(f"emptied_unlogged_relation_count with {rows=}", reported_count, int(is_empty))
+    log = str(cluster.run_command("logs", "shop").value)
+    assert_equal(f"whether the log has a warning with {rows=}", "has emptied 1 unlogged relations" in log, is_empty)
+    return rows[0][0]
+
+
+def list_allowed_row_counts(context):
+    return [UNLOGGED_ROW_COUNT, 0] if context.should_inject_fault else [UNLOGGED_ROW_COUNT]
+
+
+@define_case(timeout_seconds=150)
+def check_failover_to_standby_reports_emptied_unlogged_table(context):
+    """Trigger: the primary's host is killed, and the standby is promoted. Control: the server is swapped."""
+    cluster = context.start_cluster(*FAST_STORAGE_FLAGS)
+    uri = cluster.create_database("shop", "--standbys", 1)
+    run_query(uri, CREATE_TABLES)
+    wait_for_standby(cluster)
+    if context.should_inject_fault:
+        cluster.kill_node(cluster.get_compute("shop")["node"])
+    else:
+        cluster.require_command("swap", "shop")
+    assert_rows_or_report(cluster, uri, [0 if context.should_inject_fault else UNLOGGED_ROW_COUNT])
 
 
 @define_case(timeout_seconds=300)
-def check_agent_stop_during_stalled_start_keeps_unlogged_rows(context):
+def check_agent_stop_during_stalled_start_loses_no_unlogged_rows_silently(context):
     """The page servers pause while a cleanly stopped branch starts.
 
     Trigger: its agent receives SIGTERM at the beginning of the pause. Control: it receives no signal.
@@ -552,11 +584,12 @@ def check_agent_stop_during_stalled_start_keeps_unlogged_rows(context):
             has_exited = wait_until(lambda: not cluster.list_processes("compute-agent-1"), 60)
             require_condition(has_exited, "the agent has not exited 60 s after the pause")
             cluster.start_node("compute-agent-1")
-        assert_unlogged_row_count(uri)
+        if not assert_rows_or_report(cluster, uri, list_allowed_row_counts(context)):
+            break
 
 
 @define_case(timeout_seconds=150)
-def check_host_pause_during_start_keeps_unlogged_rows(context):
+def check_host_pause_during_start_loses_no_unlogged_rows_silently(context):
     """Trigger: the agent and the starting postmaster pause until another host serves the branch.
 
     Control: no process pauses.
@@ -566,4 +599,4 @@ def check_host_pause_during_start_keeps_unlogged_rows(context):
     run_query(uri, CREATE_TABLES)
     processes = begin_clean_restart(cluster)
     with pause_processes(processes if context.should_inject_fault else []):
-        assert_unlogged_row_count(uri)
+        assert_rows_or_report(cluster, uri, list_allowed_row_counts(context))

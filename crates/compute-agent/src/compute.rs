@@ -40,6 +40,10 @@ pub struct Compute {
     standby_requests: mpsc::Sender<StandbyRequest>,
     /// Held during an attempt to switch to a replacement.
     pub switch_lock: Mutex<()>,
+    /// The replacement of the last forced attempt. Unforced attempts for it yield `switch_lock`.
+    pub forced_replacement: parking_lot::Mutex<Option<ComputeId>>,
+    /// Held during a login that lists the locks on catalogs.
+    pub lock_listing_permit: Arc<Mutex<()>>,
     has_stopped: watch::Sender<bool>,
 }
 
@@ -55,6 +59,8 @@ impl Compute {
             primary: watch::Sender::new(None),
             standby_requests,
             switch_lock: Mutex::new(()),
+            forced_replacement: Default::default(),
+            lock_listing_permit: Arc::default(),
             has_stopped: watch::Sender::new(false),
         };
         (compute, receiver)

@@ -32,6 +32,7 @@ mod compute;
 mod config;
 mod confinement;
 mod cpu_shares;
+mod cpu_utilization;
 mod credentials;
 mod directory;
 mod directory_entries;

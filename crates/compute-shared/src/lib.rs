@@ -26,8 +26,8 @@
 //! ```
 
 mod duties;
-mod gateway_backends;
 mod huge_pages;
+mod job_gate;
 mod jobs;
 mod lease;
 mod local_files;
@@ -35,6 +35,7 @@ mod lock_transfer;
 mod memory;
 mod pages;
 mod placeholder;
+mod process_classes;
 mod release;
 mod routing;
 mod server;
@@ -52,6 +53,7 @@ mod testing;
 
 pub use duties::Duty;
 pub use huge_pages::{HUGE_PAGE_BYTES, collapse_huge_page, map_aligned};
+pub use job_gate::JobGate;
 pub use jobs::ConnectionKey;
 pub use local_files::{DiskReserve, FileError, LocalFile, compute_page_checksum};
 pub use pages::{
@@ -61,6 +63,7 @@ pub use pages::{
 pub use placeholder::{
     FileClass, classify_new_file, list_logged_forks, load_slru_file, mark_relation_logged, resolve_file_class,
 };
+pub use process_classes::ProcessClass;
 pub use release::{CatalogState, RouteState};
 pub use routing::{Routing, WriteFence};
 pub use server::{ServerConfig, SharedServer};

@@ -15,12 +15,13 @@ use branchline_wire::Credential;
 use rustix::event::{EventfdFlags, eventfd};
 use zerocopy::FromBytes;
 
-use crate::gateway_backends::GatewayBackends;
+use crate::job_gate::JobGate;
 use crate::jobs::JobState;
 use crate::lease::Lease;
 use crate::local_files::checksums::ChecksumTable;
 use crate::memory::SharedMemory;
 use crate::pages::{CacheFiles, CacheSet, LastSpillFile, PageState, SPILL_DIRECTORY_NAME, WriteRecord};
+use crate::process_classes::ProcessClasses;
 use crate::release::ReleaseState;
 use crate::routing::{Routing, RoutingCache, SharedRouting};
 use crate::socket_permits::SocketPermits;
@@ -61,7 +62,8 @@ pub(crate) struct Header {
     pub routing: SharedRouting,
     pub jobs: JobState,
     pub socket_permits: SocketPermits,
-    pub gateway_backends: GatewayBackends,
+    pub process_classes: ProcessClasses,
+    pub job_gate: JobGate,
     pub pages: PageState,
     pub unlogged: UnloggedState,
     pub wal: WalRing,

@@ -16,14 +16,15 @@ fn format_database(controller: &Controller, id: DatabaseId) -> String {
     controller.databases.get_record(&id).map_or_else(|| id.to_string(), |database| database.name.clone())
 }
 
-fn format_branch(controller: &Controller, id: BranchId) -> String {
+pub fn format_branch(controller: &Controller, id: BranchId) -> String {
     let name = controller.branches.get_record(&id).map_or_else(|| id.to_string(), |branch| branch.name.clone());
     format!("{}/{name}", format_database(controller, id.get_database()))
 }
 
-fn describe_swap(controller: &Controller, compute: &ComputeRecord) -> String {
+fn describe_swap(controller: &Controller, compute: &ComputeRecord, last_error: Option<&String>) -> String {
+    let failure = last_error.map(|error| format!(" (the last one failed: {error})")).unwrap_or_default();
     let progress = compute.get_replacement().map_or("queued", |replacement| &replacement.progress);
-    format!("the swap of {}: {progress}", format_branch(controller, compute.branch))
+    format!("the swap of {}: {progress}{failure}", format_branch(controller, compute.branch))
 }
 
 /// Returns everything that a stop of the compute agent would interrupt. It reads etcd, because the caches can lack work
@@ -33,11 +34,12 @@ pub async fn describe_agent_work(controller: &Controller, node: &NodeRecord) -> 
     // An assignment ends before its server does, so they are read in this order.
     let mut computes = metadata.list_records::<ComputeRecord>(&()).await?;
     computes.retain(|compute| compute.iterate_specs().any(|spec| spec.node == node.name));
+    let errors = crate::drain_swaps::list_errors(controller, &node.name).await?;
     let describe_compute = |compute: &Versioned<ComputeRecord>| match compute.get_standby() {
         Some(standby) if standby.node == node.name && compute.get_replacement().is_none() => {
             format!("the move of the standby of {}", format_branch(controller, compute.branch))
         }
-        _ => describe_swap(controller, compute),
+        _ => describe_swap(controller, compute, errors.get(&compute.branch)),
     };
     let mut items: Vec<_> = computes.iter().map(describe_compute).collect();
     // A lost agent's statuses stay, and its imports count as failed.

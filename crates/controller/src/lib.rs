@@ -19,6 +19,7 @@ mod controller;
 mod database_deletion;
 mod databases;
 mod drain_progress;
+mod drain_swaps;
 mod endpoint_transfer;
 mod endpoints;
 mod history;

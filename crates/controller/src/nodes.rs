@@ -9,6 +9,7 @@ use branchline_types::{Error, NodeName, Result};
 
 use crate::controller::{Controller, retry_until_timeout};
 use crate::drain_progress::{describe_agent_work, describe_remaining_work};
+use crate::drain_swaps::DrainSwapRecord;
 use crate::placement;
 use crate::request::RequestId;
 
@@ -60,7 +61,10 @@ pub async fn drain_node(controller: &Controller, request: &RequestId, name: &str
         }
         let draining = NodeRecord { is_draining: true, ..node.value.clone() };
         // Concurrent drains must not count each other's nodes.
-        let transaction = peers[..required_count].iter().fold(Transaction::new(), Transaction::require_unchanged);
+        let mut transaction = peers[..required_count].iter().fold(Transaction::new(), Transaction::require_unchanged);
+        if !node.is_draining {
+            transaction = transaction.delete_records::<DrainSwapRecord>(&node.name);
+        }
         Ok((transaction.require_unchanged(&node).put_record(&draining), ()))
     };
     request.commit_once(controller, "drain", build_transaction).await?;
@@ -121,7 +125,8 @@ pub async fn undrain_node(controller: &Controller, request: &RequestId, name: &s
 pub async fn remove_node(controller: &Controller, request: &RequestId, name: &str) -> Result<()> {
     let build_transaction = || async {
         let node = drain_node(controller, request, name).await?;
-        Ok((Transaction::new().require_unchanged(&node).delete_record::<NodeRecord>(&node.name), ()))
+        let transaction = Transaction::new().delete_records::<DrainSwapRecord>(&node.name);
+        Ok((transaction.require_unchanged(&node).delete_record::<NodeRecord>(&node.name), ()))
     };
     request.commit_once(controller, "remove", build_transaction).await
 }

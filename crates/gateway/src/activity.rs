@@ -1,8 +1,8 @@
 //! What a swap must wait for on one connection, and how long that is predicted to take. It performs no I/O.
 //!
 //! A *unit of work* runs from one point at which the connection can move to the next. That is one request while a
-//! transaction is restartable, and then the rest of the transaction. While the connection has state that cannot move but
-//! can be released, such as an advisory lock, the unit also includes the following transactions.
+//! transaction is restartable, and then the rest of the transaction. While the connection is using state that cannot move,
+//! such as a migration's advisory lock, the unit also includes the following transactions.
 
 use std::collections::VecDeque;
 use std::hash::{DefaultHasher, Hash, Hasher};
@@ -13,12 +13,16 @@ use std::time::Duration;
 use branchline_rpc::calls::gateway::MAX_PREDICTABLE_DURATION;
 use tokio::time::Instant;
 
+use crate::client_impact::ImpactRecorder;
 use crate::overruns::UnitClass;
 use crate::peer::MessageView;
 use crate::protocol::request;
 
 /// State that is not released within this time is taken to be permanent, like the advisory lock of a leader election.
 const MAX_TRANSIENT_STATE_AGE: Duration = Duration::from_secs(3);
+/// A connection that has written while it had state that cannot move has finished its work once it has been idle for this
+/// long in total. So a long query does not end a migration, and a pool's health checks do not prolong the wait.
+const MAX_WRITER_IDLE_TIME: Duration = Duration::from_secs(10);
 /// A younger read-only request may not have reached its server, and is cheaper to wait for than to send again.
 pub const MIN_READER_AGE: Duration = Duration::from_millis(10);
 const HISTORY_LENGTH: usize = 128;
@@ -79,6 +83,11 @@ pub struct Activity {
     is_in_transaction: bool,
     /// Since when the connection has had state that cannot move but can be released.
     transient_state_time: Option<Instant>,
+    /// What was left of `MAX_WRITER_IDLE_TIME` at `idle_start_time`, or at the start of the open unit.
+    remaining_idle_time: Duration,
+    idle_start_time: Instant,
+    pub login_time: Instant,
+    pub impact: ImpactRecorder,
     /// It is updated only during a hold, and keeps its value from the switch until the connection moves.
     pub continuation: Option<Continuation>,
     /// The last report has counted the connection in `lock_transfer_count`.
@@ -107,6 +116,10 @@ impl Activity {
             start_time: now,
             is_in_transaction: false,
             transient_state_time: None,
+            remaining_idle_time: Duration::ZERO,
+            idle_start_time: now,
+            login_time: now,
+            impact: ImpactRecorder::default(),
             continuation: None,
             is_lock_transfer_awaited: false,
             is_on_read_only_endpoint: false,
@@ -122,23 +135,42 @@ impl Activity {
     }
 
     /// While this is true, the connection's transactions must not be held, because one of them releases the state.
-    pub fn has_transient_state(&self, now: Instant) -> bool {
+    pub fn is_using_state(&self, now: Instant) -> bool {
         self.transient_state_time.is_some_and(|time| now < time + MAX_TRANSIENT_STATE_AGE)
+            || !self.get_remaining_idle_time(now).is_zero()
+    }
+
+    fn get_remaining_idle_time(&self, now: Instant) -> Duration {
+        match self.is_in_transaction || self.remaining_idle_time.is_zero() {
+            true => self.remaining_idle_time,
+            false => self.remaining_idle_time.saturating_sub(now - self.idle_start_time),
+        }
+    }
+
+    /// Call it before `end_unit`. `has_written` is the backend's report of a write beside state that cannot move.
+    pub fn record_state_use(&mut self, has_unmovable_state: bool, has_written: bool, now: Instant) {
+        self.remaining_idle_time = match (has_unmovable_state, has_written) {
+            (false, _) => Duration::ZERO,
+            (true, true) => MAX_WRITER_IDLE_TIME,
+            (true, false) => self.get_remaining_idle_time(now),
+        };
+        self.idle_start_time = now;
     }
 
     /// Also for a request that is pipelined behind an open transaction.
     pub fn begin_unit(&mut self, signature: u32, now: Instant) {
-        if std::mem::take(&mut self.is_between_units) && !self.has_transient_state(now) {
+        if std::mem::take(&mut self.is_between_units) && !self.is_using_state(now) {
             self.signature = signature;
             self.start_time = now;
         }
+        self.remaining_idle_time = self.get_remaining_idle_time(now);
         self.is_in_transaction = true;
         self.continuation = None;
     }
 
     pub fn end_unit(&mut self, has_transient_state: bool, is_in_transaction: bool, now: Instant) {
         self.transient_state_time = has_transient_state.then(|| self.transient_state_time.unwrap_or(now));
-        if self.is_in_transaction && !self.has_transient_state(now) {
+        if self.is_in_transaction && !self.is_using_state(now) {
             self.record_duration(now - self.start_time);
             self.start_time = now;
         }
@@ -185,13 +217,13 @@ impl Activity {
     }
 
     pub fn find_open_work(&self, must_wait_for_state: bool, now: Instant) -> Option<OpenWork> {
-        let has_transient_state = must_wait_for_state && self.has_transient_state(now);
+        let is_using_state = must_wait_for_state && self.is_using_state(now);
         let age = now - self.start_time;
-        if self.is_lent || (!has_transient_state && !self.is_in_transaction) {
+        if self.is_lent || (!is_using_state && !self.is_in_transaction) {
             return None;
         }
         let predicted_duration = self.predict_duration(self.signature);
-        Some(match self.continuation.filter(|_| !has_transient_state) {
+        Some(match self.continuation.filter(|_| !is_using_state) {
             Some(continuation) if age >= continuation.min_age => OpenWork::Reader(continuation),
             Some(Continuation { min_age, .. }) => {
                 OpenWork::Blocker { age, predicted_duration: predicted_duration.min(min_age) }
@@ -261,5 +293,31 @@ mod tests {
         assert!(!is_blocking_after(false, now));
         assert!(is_blocking_after(true, now));
         assert!(!is_blocking_after(true, now + MAX_TRANSIENT_STATE_AGE));
+    }
+
+    #[test]
+    fn unmovable_writer_blocks_until_its_idle_time_adds_up() {
+        use rand::prelude::*;
+        for seed in 0..100 {
+            let mut random = StdRng::seed_from_u64(seed);
+            let mut now = Instant::now();
+            let mut activity = create_activity(&Arc::default(), &[], now);
+            let mut gaps_since_write: Option<Vec<Duration>> = None;
+            for step in 0..100 {
+                let (has_state, has_written) = (random.random_bool(0.9), random.random_bool(0.2));
+                activity.begin_unit(1, now);
+                now += random.random_range(0..20_000) * MILLISECOND;
+                activity.record_state_use(has_state, has_written, now);
+                activity.end_unit(false, false, now);
+                let gap = random.random_range(0..6000) * MILLISECOND;
+                now += gap;
+                gaps_since_write = has_written.then(Vec::new).or(gaps_since_write).filter(|_| has_state);
+                gaps_since_write.iter_mut().for_each(|gaps| gaps.push(gap));
+                let idle_time = gaps_since_write.as_ref().map(|gaps| gaps.iter().sum::<Duration>());
+                let expected = idle_time.is_some_and(|time| time < MAX_WRITER_IDLE_TIME);
+                assert_eq!(activity.find_open_work(true, now).is_some(), expected, "seed={seed} step={step}");
+                assert_eq!(activity.find_open_work(false, now), None, "a forced drain waits for no state");
+            }
+        }
     }
 }

@@ -8,8 +8,8 @@ use std::time::Duration;
 
 use branchline_rpc::RpcRouter;
 use branchline_rpc::calls::gateway::{
-    AttachListeners, CancelQuery, CancelSwap, ConnectionReport, PREPARE_TIMEOUT, PrepareRoute, PrepareSwap,
-    ResumeConnections, ServerAddress, SwapReport, SyncRoute, TransferReaderLocks,
+    AttachListeners, CancelQuery, CancelSwap, ConnectionReport, PREPARE_TIMEOUT, PacePreparations, PrepareRoute,
+    PrepareSwap, ResumeConnections, ServerAddress, SwapReport, SyncRoute, TransferReaderLocks, WaitForBackends,
 };
 use branchline_session_protocol::RelationLock;
 use branchline_types::{BranchId, Result};
@@ -17,9 +17,11 @@ use parking_lot::Mutex;
 use tokio::time::{Instant, sleep_until};
 
 use crate::Gateway;
+use crate::client_impact::SharedImpact;
 use crate::directory::Route;
-use crate::hold::Hold;
+use crate::hold::{Hold, MAX_LISTED_BLOCKERS};
 use crate::local::forward_call;
+use crate::preparation_queue::PreparationQueue;
 use crate::registry::{Progress, SessionHandle};
 
 /// How long a route change waits for open transactions. Requests behind a longer one are sent again if refused.
@@ -37,6 +39,8 @@ pub struct Replacement {
     pub preparation_time: Instant,
     /// When the spare backends close.
     pub expiry: Instant,
+    pub queue: Arc<PreparationQueue>,
+    pub impact: SharedImpact,
 }
 
 #[derive(Clone, Default)]
@@ -69,6 +73,9 @@ pub fn build_router(gateway: Arc<Gateway>) -> RpcRouter<Arc<Gateway>> {
         .add_handler(Gateway::sync_drain)
         .add_handler(Gateway::list_draining_connections)
         .add_handler(|gateway, call| forward_call(gateway, call, Gateway::prepare_swap))
+        .add_handler(|gateway, call| forward_call(gateway, call, Gateway::pace_preparations))
+        .add_handler(|gateway, call| forward_call(gateway, call, Gateway::wait_for_backends))
+        .add_handler(|gateway, call| forward_call(gateway, call, Gateway::get_client_impact))
         .add_handler(|gateway, call| forward_call(gateway, call, Gateway::hold_connections))
         .add_handler(|gateway, call| forward_call(gateway, call, Gateway::attach_listeners))
         .add_handler(|gateway, call| forward_call(gateway, call, Gateway::resume_connections))
@@ -159,21 +166,57 @@ impl Gateway {
         let PrepareSwap { branch, replacement, expires_after } = call;
         let previous_server = self.directory.find_server(branch);
         let expiry = self.schedule_expiry(branch, expires_after);
+        let impact = self.impacts.open_entry(replacement.compute, expiry);
         let generation = self.update_swap(branch, |state| {
+            let now = Instant::now();
+            let (preparation_time, queue) = match state.replacement.take().filter(|known| known.server == replacement) {
+                // An update would queue the refused preparations again, and the queue might then never empty.
+                Some(known) if known.queue.get_queued_count() > 0 => (known.preparation_time, known.queue),
+                Some(known) => (now, known.queue),
+                None => (now, Arc::new(PreparationQueue::new(now))),
+            };
             state.replacement =
-                Some(Replacement { server: replacement, previous_server, preparation_time: Instant::now(), expiry });
+                Some(Replacement { server: replacement, previous_server, preparation_time, expiry, queue, impact });
             true
         });
+        let mut report = self.report_unprepared(branch, generation, PREPARE_TIMEOUT).await;
+        self.list_branch_sessions(branch).iter().for_each(|handle| handle.add_to_report(&mut report));
+        Ok(report)
+    }
+
+    async fn pace_preparations(self: Arc<Self>, call: PacePreparations) -> Result<()> {
+        if let Some(replacement) = self.swaps.get_state(call.branch).replacement {
+            replacement.queue.adjust_concurrency(call.cpu_utilization);
+        }
+        Ok(())
+    }
+
+    async fn wait_for_backends(self: Arc<Self>, call: WaitForBackends) -> Result<SwapReport> {
+        Ok(self.report_unprepared(call.branch, 0, call.timeout).await)
+    }
+
+    /// Waits until the current sessions have seen `generation` and have their backends, and reports the others at `timeout`.
+    async fn report_unprepared(&self, branch: BranchId, generation: u64, timeout: Duration) -> SwapReport {
         let is_pending = |_: &SessionHandle, progress: &Progress| {
             // A reader can still be on the server of an earlier swap.
             is_preparing(progress, branch, generation)
                 && !progress.target.as_ref().is_some_and(|target| self.is_replaced(target))
         };
-        let deadline = Instant::now() + PREPARE_TIMEOUT;
-        self.registry.wait_for_sessions(branch.get_database(), deadline, is_pending).await;
-        let mut report = SwapReport::default();
-        self.list_branch_sessions(branch).iter().for_each(|handle| handle.add_to_report(&mut report));
-        Ok(report)
+        let deadline = Instant::now() + timeout;
+        let mut sessions = self.registry.wait_for_sessions(branch.get_database(), deadline, is_pending).await;
+        // The drain waits for a session that does not see the swap, as for an open transaction.
+        sessions.retain(|handle| handle.progress.lock().preparation_count > 0);
+        let queued_count = self.swaps.get_state(branch).replacement.map_or(0, |known| known.queue.get_queued_count());
+        let build_report = |handle: &Arc<SessionHandle>| {
+            let reason = handle.progress.lock().preparation_delay.clone();
+            Some(handle.build_report(reason?))
+        };
+        SwapReport {
+            unprepared_count: sessions.len(),
+            queued_count: queued_count.min(sessions.len()),
+            unprepared: sessions.iter().filter_map(build_report).take(MAX_LISTED_BLOCKERS).collect(),
+            ..Default::default()
+        }
     }
 
     /// Ignores a call that arrives after its swap has ended, because the promotion may have failed.

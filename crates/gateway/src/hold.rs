@@ -20,7 +20,7 @@ use crate::overruns::Overruns;
 use crate::registry::SessionHandle;
 
 /// Every call of a drain lists its blockers, and a saturated server has hundreds.
-const MAX_LISTED_BLOCKERS: usize = 5;
+pub const MAX_LISTED_BLOCKERS: usize = 5;
 /// A session can stop being a blocker by its age alone, which causes no notification.
 const AGE_CHECK_INTERVAL: Duration = Duration::from_millis(2);
 
@@ -117,7 +117,9 @@ impl Hold {
     /// Tells whether the connection may run transactions that the hold neither admits nor reports.
     pub fn allows_loan(&self, activity: &Activity) -> bool {
         let admission = self.admission.lock();
-        admission.is_switch_distant && !admission.overruns.may_start_suspect(activity.classify_open_unit())
+        admission.is_switch_distant
+            && !activity.is_using_state(Instant::now())
+            && !admission.overruns.may_start_suspect(activity.classify_open_unit())
     }
 
     pub fn is_holding_all(&self) -> bool {
@@ -247,7 +249,12 @@ impl Gateway {
         report.upper_quartile_age = blockers.get(blockers.len() / 4).map_or(Duration::ZERO, |blocker| blocker.age);
         blockers.truncate(if call.limits.must_roll_back { usize::MAX } else { MAX_LISTED_BLOCKERS });
         for Blocker { handle, age, .. } in blockers {
-            report.blockers.push(handle.build_report(format!("its transaction has been open for {age:.1?}")));
+            let is_using_state = handle.activity.lock().is_using_state(Instant::now());
+            let reason = match &handle.progress.lock().blocking_reason {
+                Some(reason) if is_using_state => format!("it is still working and cannot move, because {reason}"),
+                _ => format!("its transaction has been open for {age:.1?}"),
+            };
+            report.blockers.push(handle.build_report(reason));
         }
         Ok(report)
     }

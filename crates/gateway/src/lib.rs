@@ -26,6 +26,7 @@ mod activity;
 mod attempts;
 mod authentication;
 mod backend;
+mod client_impact;
 mod cluster;
 mod concurrency_limit;
 mod config;
@@ -41,6 +42,7 @@ mod login_queue;
 mod metrics;
 mod overruns;
 mod peer;
+mod preparation_queue;
 mod protocol;
 mod registry;
 mod relay;
@@ -69,9 +71,6 @@ use tokio::sync::Semaphore;
 use tokio_util::task::AbortOnDropHandle;
 use upstream::Upstream;
 
-/// Opening every spare backend at once would take CPU from the server that still carries the traffic.
-const MAX_CONCURRENT_PREPARATIONS: usize = 4;
-
 /// What all connections and control calls share.
 struct Gateway {
     config: Config,
@@ -86,7 +85,7 @@ struct Gateway {
     connection_permits: Semaphore,
     early_backend_permits: early_backend::EarlyBackendPermits,
     login_queue: login_queue::LoginQueue,
-    preparation_permits: Semaphore,
+    impacts: client_impact::ImpactTable,
     metrics: metrics::Metrics,
 }
 
@@ -110,7 +109,7 @@ impl Gateway {
             connection_permits: Semaphore::new(config.max_connections as usize),
             early_backend_permits: Default::default(),
             login_queue: login_queue::LoginQueue::new(config.max_connections as usize),
-            preparation_permits: Semaphore::new(MAX_CONCURRENT_PREPARATIONS),
+            impacts: Default::default(),
             metrics,
             config,
         })

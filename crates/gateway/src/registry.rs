@@ -56,6 +56,8 @@ pub struct Progress {
     pub completed_generation: u64,
     /// The number of running tasks that prepare the session's next backend.
     pub preparation_count: usize,
+    /// Why a preparation that has started does not end.
+    pub preparation_delay: Option<String>,
     pub is_listening: bool,
     pub blocking_reason: Option<BlockingReason>,
     /// The table locks of a request that still runs on a replaced server.

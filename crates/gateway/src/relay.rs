@@ -269,6 +269,7 @@ impl Relay {
                 break;
             }
             if matches!(mode, RelayMode::RollBack) && self.tracker.is_between_batches() {
+                handle.activity.lock().impact.begin_wait();
                 break;
             }
             let needs_unnamed_restoration = self.tracker.needs_unnamed_restoration(message);
@@ -403,10 +404,14 @@ impl Relay {
             let has_transient_state = backend.state.blocking_reason.as_ref().is_some_and(BlockingReason::is_transient);
             let is_watched = !matches!(mode, RelayMode::Open);
             let is_busy = !self.tracker.is_idle() || (is_watched && self.tracker.needs_sync());
-            handle.activity.lock().end_unit(has_transient_state, is_busy, self.get_message_time());
+            let has_written = std::mem::take(&mut backend.state.has_new_write);
+            let (mut activity, now) = (handle.activity.lock(), self.get_message_time());
+            activity.record_state_use(backend.state.blocking_reason.is_some(), has_written, now);
+            activity.end_unit(has_transient_state, is_busy, now);
             if let RelayMode::Hold(hold) = mode {
-                hold.end_unit(&mut handle.activity.lock(), !self.tracker.is_in_transaction());
+                hold.end_unit(&mut activity, !self.tracker.is_in_transaction());
             }
+            drop(activity);
             if is_watched {
                 handle.progress_changed.notify_waiters();
             }

@@ -126,7 +126,7 @@ impl StateChange {
             | Self::OpenTransaction(None | Some(OpenTransaction::FixedSnapshot | OpenTransaction::Failed))
             | Self::TransferredLocks { .. } => self,
             // The backend compares it with what its agent knows.
-            Self::RouteVersion(_) | Self::BranchDeparture => self,
+            Self::RouteVersion(_) | Self::BranchDeparture | Self::UnmovableWrite => self,
         })
     }
 }

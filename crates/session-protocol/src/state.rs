@@ -194,6 +194,8 @@ pub enum StateChange {
     BranchDeparture,
     /// In a restoration, it makes the backend warm its caches before it answers.
     CacheProfile(Arc<[u8]>),
+    /// Only in a report. The session has committed a write, and has had a [`BlockingReason`] before and after it.
+    UnmovableWrite,
 }
 
 #[derive(Clone, Default)]
@@ -215,6 +217,8 @@ pub struct SessionState {
     pub open_transaction: Option<OpenTransaction>,
     /// Empty, or an encoded [`CacheProfile`](crate::CacheProfile). Only spare backends receive it.
     pub cache_profile: Arc<[u8]>,
+    /// Set by [`StateChange::UnmovableWrite`], until the gateway has taken it.
+    pub has_new_write: bool,
 }
 
 impl SessionState {
@@ -247,6 +251,7 @@ impl SessionState {
             StateChange::BlockingReason(reason) => self.blocking_reason == *reason,
             StateChange::OpenTransaction(transaction) => self.open_transaction == *transaction,
             StateChange::TransferredLocks { .. } | StateChange::RouteVersion(_) | StateChange::BranchDeparture => false,
+            StateChange::UnmovableWrite => false,
         }
     }
 
@@ -266,6 +271,7 @@ impl SessionState {
             StateChange::BlockingReason(reason) => self.blocking_reason = reason,
             StateChange::OpenTransaction(transaction) => self.open_transaction = transaction,
             StateChange::TransferredLocks { .. } | StateChange::RouteVersion(_) | StateChange::BranchDeparture => {}
+            StateChange::UnmovableWrite => self.has_new_write = true,
         }
     }
 

@@ -234,6 +234,7 @@ fn prepare_spare_backend() {
 
 /// `has_old_snapshot` tells whether the statement needs no new snapshot, and so may run on a replaced server.
 fn admit_statement(has_old_snapshot: impl Fn() -> bool) {
+    crate::job_gate::begin_job();
     // A transaction that an endpoint admitted may finish with its outbound connections.
     if !IS_ADMITTED.load(Relaxed) || ENDPOINT.lock().expect("a panic aborts").is_empty() {
         crate::outbound::shut_down_revoked_sockets();
@@ -295,6 +296,7 @@ pub fn enforce_read_only() {
 
 /// A fast-path call passes no statement hook. It is the only request that runs a function without a query text.
 pub fn admit_function_call() {
+    crate::job_gate::begin_job();
     let is_request = read_global!(MyBackendType) == sys::B_BACKEND && !read_global!(proc_exit_inprogress);
     if is_request && read_global!(debug_query_string).is_null() {
         admit_statement(|| false);
@@ -378,6 +380,7 @@ pub fn check_transaction_may_write() {
     if let Some(reason) = explain_read_only() {
         raise_error(sys::ERROR, READ_ONLY_SQL_TRANSACTION, format!("cannot commit a write: {reason}"));
     }
+    crate::job_gate::begin_job();
     if !IS_COMMITTING.swap(true, Relaxed) {
         get_server().begin_commit();
     }
@@ -412,6 +415,7 @@ pub fn finish_transaction() {
     HAS_COMMITTED_INTERNALLY.store(is_internal, Relaxed);
     ADMISSION_VERSION.store(u64::MAX, Relaxed);
     if !is_internal {
+        crate::job_gate::end_job();
         IS_ADMITTED.store(false, Relaxed);
         IS_WRITE_FENCED.store(false, Relaxed);
     }

@@ -105,6 +105,7 @@ pub fn finish_transaction(is_committed: bool) {
     pipeline::finish_transaction();
     if is_committed && has_written {
         late_cancellation::defer_cancellation();
+        crate::session_state::record_committed_write();
     }
     admission::finish_transaction();
 }

@@ -37,6 +37,7 @@ mod index_prefetch;
 mod inheritance;
 mod init_forks;
 mod interception;
+mod job_gate;
 mod library_loading;
 mod login_origin;
 mod outbound;

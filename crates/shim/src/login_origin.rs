@@ -10,6 +10,7 @@ use std::os::fd::BorrowedFd;
 use std::sync::OnceLock;
 use std::time::{Duration, Instant};
 
+use branchline_compute_shared::ProcessClass;
 use branchline_session_protocol::{REPORT_TOKEN_SETTING, STANDBY_LOGIN_SETTING, SessionKey, Ticket};
 use branchline_types::Timestamp;
 use rustix::net::{getpeername, getsockname};
@@ -81,7 +82,11 @@ pub fn check_login(socket: c_int) {
         raise_error(sys::FATAL, CANNOT_CONNECT_NOW, "the server is stopping, because it was idle".to_owned());
     }
     if let Some(server) = find_server() {
-        server.record_login(matches!(origin, LoginOrigin::Gateway));
+        server.set_process_class(match origin {
+            LoginOrigin::Gateway => ProcessClass::Gateway,
+            LoginOrigin::DirectClient => ProcessClass::DirectClient,
+            _ => ProcessClass::Other,
+        });
     }
     // A swap ends a direct connection's backend without its exit callbacks, and possibly with unread output.
     if matches!(origin, LoginOrigin::Gateway | LoginOrigin::LocalGateway(_)) {

@@ -2,10 +2,11 @@
 
 use std::time::Duration;
 
-use branchline_controller::api::{Deleted, DrainProgress, Node};
+use branchline_controller::api::{Deleted, DrainProgress, DrainedNode, Node};
 use branchline_types::Result;
 
 use super::Session;
+use super::swap::format_losses;
 use crate::api_client::ApiClient;
 use crate::output::{Output, format_table, start_spinner};
 use crate::values::parse_name;
@@ -45,8 +46,11 @@ impl NodeCommand {
             Self::Drain { name } => {
                 let path = ["nodes", &name, "drain"];
                 let drain = report_drain_progress(&client, session.output, &name, client.run_action(&path));
-                let node: Node = drain.await?;
-                session.output.print_result(&node, |_| format!("Drained {name}. It can be stopped or removed."))
+                let node: DrainedNode = drain.await?;
+                session.output.print_result(&node, |node| {
+                    let losses: String = node.swaps.iter().map(|(branch, swap)| format_losses(branch, swap)).collect();
+                    format!("Drained {name}. It can be stopped or removed.{losses}")
+                })
             }
             Self::Undrain { name } => {
                 let node: Node = client.run_action(&["nodes", &name, "undrain"]).await?;

@@ -42,7 +42,7 @@ pub struct SwapArguments {
     /// With --all: how many swaps run at once
     #[arg(long, value_name = "N", default_value_t = 4, value_parser = clap::value_parser!(u16).range(1..))]
     concurrency: u16,
-    /// With --all: stop after a swap that holds transactions for longer than this
+    /// With --all: stop after a swap that makes a client wait for longer than this
     #[arg(long, value_name = "DURATION", value_parser = parse_duration)]
     max_pause: Option<Duration>,
     /// With --all: skip servers that started at or after this time and already use --postgres, to resume an earlier run
@@ -67,7 +67,7 @@ impl SwapArguments {
         };
         session.output.print_result(&branch, |branch| {
             let seconds = start_time.elapsed().as_secs_f64();
-            let summary = branch.swap.as_ref().map(format_summary);
+            let summary = branch.swap.as_ref().map(|summary| format_summary(&name.to_string(), summary));
             format!(
                 "Swapped the server of {name} in {seconds:.2} s.{}\n\n{}",
                 summary.unwrap_or_default(),
@@ -144,11 +144,15 @@ impl SwapArguments {
         stream::iter(&names[first_count..]).for_each_concurrent(concurrency, &swap_unless_failed).await;
         drop(progress);
         let swapped_branches = swapped_branches.into_inner();
+        let format_branch_losses = |branch: &Branch| {
+            Some(format_losses(&format!("{}/{}", branch.database, branch.name), branch.swap.as_ref()?))
+        };
+        let losses: String = swapped_branches.iter().filter_map(format_branch_losses).collect();
         match first_error.into_inner() {
             Some(error) if swapped_branches.is_empty() && !is_installation_set => Err(error),
             // Exit codes 2 and 3 would claim that nothing changed.
             Some(error) => Err(Error::unavailable(format!(
-                "stopped after {} of {} servers: {error}. {resume_hint}",
+                "stopped after {} of {} servers: {error}.{losses}\n{resume_hint}",
                 swapped_branches.len(),
                 names.len()
             ))),
@@ -156,7 +160,10 @@ impl SwapArguments {
                 let seconds = start_time.elapsed().as_secs_f64();
                 let releases = format_releases(&list_branches(client).await?);
                 session.output.print_result(&swapped_branches, |branches| {
-                    format!("Swapped {} servers in {seconds:.1} s. Running servers: {releases}.", branches.len())
+                    format!(
+                        "Swapped {} servers in {seconds:.1} s. Running servers: {releases}.{losses}",
+                        branches.len()
+                    )
                 })
             }
         }
@@ -166,7 +173,7 @@ impl SwapArguments {
         if let Some(reason) = &summary.restart_reason {
             return Err(Error::internal(format!("the server restarted as after a crash: {reason}")));
         }
-        let pause = Duration::from_micros(summary.pause_micros);
+        let pause = Duration::from_micros(summary.longest_wait_micros.max(summary.pause_micros));
         if self.max_pause.is_some_and(|max_pause| pause > max_pause) {
             return Err(Error::internal(format!(
                 "the swap held transactions for {pause:?}, which exceeds --max-pause"
@@ -192,17 +199,29 @@ async fn show_swap_progress(client: &ApiClient, name: &BranchName) -> Infallible
     }
 }
 
-fn format_summary(summary: &SwapSummary) -> String {
-    if let Some(reason) = &summary.restart_reason {
-        return format!(
-            "\nIt restarted as after a crash, which ends open transactions and empties unlogged tables: {reason}"
-        );
+fn format_summary(branch: &str, summary: &SwapSummary) -> String {
+    let losses = format_losses(branch, summary);
+    if summary.restart_reason.is_some() {
+        return losses;
     }
     let connection_count = summary.connection_count;
-    let pause_millis = summary.pause_micros as f64 / 1000.0;
-    let ended = summary.ended_connections.iter().map(|connection| format!("\nEnded the connection of {connection}"));
-    let losses: String = ended.collect();
-    format!(" The switch held {connection_count} connections for {pause_millis:.1} ms.{losses}")
+    let [pause_millis, wait_millis] =
+        [summary.pause_micros, summary.longest_wait_micros].map(|time| time as f64 / 1000.0);
+    format!(
+        " The switch held {connection_count} connections for {pause_millis:.1} ms, and the longest wait of a request was \
+        {wait_millis:.1} ms.{losses}"
+    )
+}
+
+/// Returns a line break and a line for each thing that the swap of `branch` has ended.
+pub fn format_losses(branch: &str, summary: &SwapSummary) -> String {
+    let restart = summary.restart_reason.iter().map(|reason| {
+        format!("It restarted as after a crash, which ends open transactions and empties unlogged tables: {reason}")
+    });
+    let connections = summary.ended_connections.iter().map(|item| format!("Ended the connection of {item}"));
+    let processes = summary.ended_processes.iter().map(|item| format!("Ended {item}"));
+    let rollbacks = summary.rolled_back_transactions.iter().map(|item| format!("Rolled back {item}"));
+    restart.chain(connections).chain(processes).chain(rollbacks).map(|line| format!("\n{branch}: {line}")).collect()
 }
 
 async fn swap_server(client: &ApiClient, name: &BranchName, request: &SwapCompute) -> Result<Branch> {

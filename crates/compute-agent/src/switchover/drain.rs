@@ -3,6 +3,7 @@
 //! `policy` decides, and this file makes its calls. journal/swap-drain.md compares the designs.
 
 mod generations;
+mod jobs;
 mod policy;
 mod queues;
 #[cfg(test)]
@@ -10,10 +11,12 @@ mod tests;
 
 use std::time::Duration;
 
+use branchline_compute_shared::JobGate;
 use branchline_rpc::calls::gateway::{HoldConnections, SwapReport};
 use branchline_types::{BranchId, Result};
 use tokio::time::Instant;
 
+pub use self::jobs::JobHold;
 use self::policy::{Action, DrainPolicy};
 use super::gateways::Gateways;
 use super::readiness::Readiness;
@@ -27,17 +30,20 @@ pub struct DrainOptions {
     pub hold_lifetime: Duration,
 }
 
-pub enum DrainOutcome<'a> {
-    /// After a forced drain, `report.blockers` has the connections whose transactions could not be rolled back.
-    Drained { report: SwapReport, readiness: Box<Readiness<'a>>, pause_start_time: Instant },
-    /// It names the blockers.
-    TimedOut(String),
+pub struct DrainOutcome<'a> {
+    pub has_timed_out: bool,
+    /// After a forced drain, its `blockers` are the connections whose transactions could not be rolled back.
+    pub report: SwapReport,
+    pub readiness: Readiness<'a>,
+    pub job_hold: JobHold<'a>,
+    pub pause_start_time: Instant,
 }
 
 /// The hold continues after every result. `check_readiness` runs repeatedly, and last shortly before the pause. Its
 /// error, or a gateway's, ends the drain.
 pub async fn drain_transactions<'a, F: Future<Output = Result<Readiness<'a>>>>(
     gateways: &Gateways<'_>,
+    job_gate: &'a JobGate,
     options: DrainOptions,
     check_readiness: impl Fn() -> F,
 ) -> Result<DrainOutcome<'a>> {
@@ -46,6 +52,7 @@ pub async fn drain_transactions<'a, F: Future<Output = Result<Readiness<'a>>>>(
     let start_time = Instant::now();
     let mut pause_start_time = start_time;
     let mut report = SwapReport::default();
+    let mut job_hold = JobHold::new(job_gate);
     let (mut policy, mut action) = DrainPolicy::start(options.timeout, options.is_forced, readiness.lock_waits);
     loop {
         action = match action {
@@ -60,6 +67,7 @@ pub async fn drain_transactions<'a, F: Future<Output = Result<Readiness<'a>>>>(
                 let expires_after = call_timeout + options.hold_lifetime;
                 let request = HoldConnections { branch, limits, timeout, expires_after };
                 report = gateways.collect_reports(&request, call_timeout).await?;
+                job_hold.add_to_report(&limits, &mut report);
                 tracing::trace!(%branch, ?limits, report.blocker_count, report.completed_count, ?report.oldest_age, ?report.remaining_time, "held connections");
                 policy.handle_report(&report, start_time.elapsed())
             }
@@ -70,15 +78,10 @@ pub async fn drain_transactions<'a, F: Future<Output = Result<Readiness<'a>>>>(
             Action::Switch => {
                 let abandoned_pause_count = policy.get_abandoned_pause_count();
                 tracing::info!(%branch, duration = ?start_time.elapsed(), abandoned_pause_count, "drained a server");
-                return Ok(DrainOutcome::Drained { report, readiness: Box::new(readiness), pause_start_time });
+                return Ok(DrainOutcome { has_timed_out: false, report, readiness, job_hold, pause_start_time });
             }
             Action::GiveUp => {
-                let names: Vec<_> = report.blockers.iter().map(ToString::to_string).collect();
-                return Ok(DrainOutcome::TimedOut(format!(
-                    "{} transactions stayed open, which --force would roll back: {}",
-                    report.blocker_count,
-                    names.join("; ")
-                )));
+                return Ok(DrainOutcome { has_timed_out: true, report, readiness, job_hold, pause_start_time });
             }
         };
     }

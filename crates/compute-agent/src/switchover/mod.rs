@@ -4,11 +4,12 @@
 //! branch without a writer. Everything before `switch_servers` can be abandoned, and opens the connections that the
 //! pause uses. `crate::role` has the protocol of the rest.
 
+mod backends;
 mod drain;
 mod gateways;
 mod locks;
+mod processes;
 mod readiness;
-mod unreported;
 
 use std::sync::Arc;
 
@@ -20,10 +21,11 @@ use branchline_rpc::calls::swap_timeouts::*;
 use branchline_types::{Error, Result};
 use tokio::time::{Instant, timeout};
 
-use self::drain::{DrainOptions, DrainOutcome, drain_transactions};
+use self::backends::SpareBackends;
+use self::drain::{DrainOptions, DrainOutcome, JobHold, drain_transactions};
 use self::gateways::Gateways;
+use self::processes::{Processes, list_catalog_lockers};
 use self::readiness::{Readiness, Replacement};
-use self::unreported::list_unreported_writers;
 use crate::admin::convert_sql_error;
 use crate::catalog_lease::LeaseHolder;
 use crate::cluster_client::ClusterClient;
@@ -40,18 +42,20 @@ struct Attempt<'a> {
     compute: &'a Compute,
     primary: &'a Arc<Primary>,
     call: &'a AttemptSwitch,
-    gateways: Gateways<'a>,
+    gateways: &'a Gateways<'a>,
+    backends: SpareBackends<'a>,
     replacement: Replacement<'a>,
     receipt_time: Instant,
 }
 
 /// The state in which no write transaction is open.
-struct Pause {
+struct Pause<'a> {
     start_time: Instant,
     report: SwapReport,
     writer_id: u64,
     session: tokio_postgres::Client,
     commit_hold: CommitHold,
+    job_hold: JobHold<'a>,
 }
 
 pub async fn attempt_switch(
@@ -60,13 +64,21 @@ pub async fn attempt_switch(
     call: AttemptSwitch,
 ) -> Result<SwitchOutcome> {
     let receipt_time = Instant::now();
+    if call.is_forced {
+        *compute.forced_replacement.lock() = Some(call.replacement);
+    }
     // Another controller can continue the swap while the attempt of a failed one still runs.
     let _guard = compute.switch_lock.lock().await;
     let primary = &compute.get_primary()?;
     let rpc = &cluster.context.rpc;
-    let gateways = Gateways { rpc, addresses: &call.gateway_addresses };
+    let gateways = &Gateways { rpc, addresses: &call.gateway_addresses };
+    let backends = SpareBackends { gateways, branch: compute.branch, call: &call };
     let replacement = Replacement { rpc, primary, call: &call };
-    Attempt { rpc, cluster, compute, primary, call: &call, gateways, replacement, receipt_time }.run_steps().await
+    let attempt =
+        Attempt { rpc, cluster, compute, primary, call: &call, gateways, backends, replacement, receipt_time };
+    let outcome = attempt.run_steps().await?;
+    // A step that a lock has blocked ends only at its timeout.
+    if receipt_time.elapsed() < CALL_TIMEOUT { Ok(outcome) } else { attempt.handle_catalog_locks(outcome).await }
 }
 
 impl Attempt<'_> {
@@ -91,14 +103,47 @@ impl Attempt<'_> {
 
     /// Returns once the replacement is warm, and has a backend for each connection.
     async fn prepare_replacement(&self) -> Result<ServerAddress> {
-        let server = self.replacement.find_ready_server().await?;
-        let expires_after = self.call.remaining_time.saturating_add(MAX_ATTEMPT_OVERHEAD);
-        let preparation = PrepareSwap { branch: self.compute.branch, replacement: server.clone(), expires_after };
-        self.gateways.collect_reports(&preparation, PREPARE_CALL_TIMEOUT).await?;
+        self.check_takeover()?;
+        let found = self.replacement.find_ready_server().await;
+        // A refusal would abandon the forced swap too.
+        let server = self.check_takeover().and(found)?;
+        self.backends.prepare_on(&server).await?;
         Ok(server)
     }
 
-    async fn begin_pause(&self, server: &ServerAddress) -> Result<Pause> {
+    fn check_takeover(&self) -> Result<()> {
+        if !self.call.is_forced && *self.compute.forced_replacement.lock() == Some(self.call.replacement) {
+            return Err(Error::unavailable("a forced swap has taken over"));
+        }
+        Ok(())
+    }
+
+    fn is_force_due(&self) -> bool {
+        self.call.is_forced && self.receipt_time.elapsed() >= self.call.unreported_writer_timeout
+    }
+
+    /// A lock on a catalog can block the steps before a drain, which then never names or rolls back its holder.
+    async fn handle_catalog_locks(&self, mut outcome: SwitchOutcome) -> Result<SwitchOutcome> {
+        let (SwitchOutcome::NotReady(cause) | SwitchOutcome::Blocked(cause)) = &mut outcome else { return Ok(outcome) };
+        let Ok(permit) = self.compute.lock_listing_permit.clone().try_lock_owned() else { return Ok(outcome) };
+        let should_terminate = self.is_force_due();
+        let lockers = list_catalog_lockers(self.primary.server.admin.clone(), permit, should_terminate).await;
+        if lockers.is_empty() {
+            return Ok(outcome);
+        }
+        if !should_terminate {
+            *cause = format!("{cause}. The likely cause, which --force would end, is {}", format_connections(&lockers));
+            return Ok(outcome);
+        }
+        Ok(SwitchOutcome::EndedLockers(lockers))
+    }
+
+    async fn check_readiness(&self, server: &ServerAddress) -> Result<Readiness<'_>> {
+        self.check_takeover()?;
+        Ok(tokio::try_join!(self.replacement.check_readiness(server), self.backends.check_readiness())?.0)
+    }
+
+    async fn begin_pause(&self, server: &ServerAddress) -> Result<Pause<'_>> {
         let branch = self.compute.branch;
         let admin = &self.primary.server.admin;
         let options = DrainOptions {
@@ -107,15 +152,23 @@ impl Attempt<'_> {
             is_forced: self.call.is_forced,
             hold_lifetime: HOLD_LIFETIME,
         };
-        let (mut report, readiness, start_time) =
-            match drain_transactions(&self.gateways, options, || self.replacement.check_readiness(server)).await? {
-                DrainOutcome::Drained { report, readiness, pause_start_time } => (report, readiness, pause_start_time),
-                DrainOutcome::TimedOut(description) => return Err(Error::unavailable(description)),
-            };
-        let Readiness { has_slots, lowered_limits, session, unlogged_copy, .. } = *readiness;
         let shared = &self.primary.server.shared;
-        let can_end_writers = self.call.is_forced && self.receipt_time.elapsed() >= self.call.unreported_writer_timeout;
-        match list_unreported_writers(&session, shared, &report, &self.call.unreachable_gateways).await {
+        let DrainOutcome { has_timed_out, mut report, readiness, job_hold, pause_start_time: start_time } =
+            drain_transactions(self.gateways, shared.get_job_gate(), options, || self.check_readiness(server)).await?;
+        let Readiness { has_slots, lowered_limits, direct_connections, session, unlogged_copy, .. } = readiness;
+        report.direct_connections = direct_connections;
+        let processes = Processes { session: &session, shared };
+        if job_hold.running_count > 0 {
+            report.blockers.extend(processes.list_jobs("it is running an extension's job").await?);
+        }
+        if has_timed_out {
+            let (count, names) = (report.blocker_count, format_connections(&report.blockers));
+            return Err(Error::unavailable(format!(
+                "{count} transactions stayed open, which --force would roll back: {names}"
+            )));
+        }
+        let can_end_writers = self.is_force_due();
+        match processes.list_unreported_writers(&report, &self.call.unreachable_gateways).await {
             Ok(writers) if writers.is_empty() || can_end_writers => report.blockers.extend(writers),
             Ok(writers) => {
                 let (count, first) = (writers.len(), &writers[0]);
@@ -148,7 +201,7 @@ impl Attempt<'_> {
         if !Arc::ptr_eq(&self.compute.get_primary()?, self.primary) {
             return Err(Error::unavailable("the old server has restarted"));
         }
-        Ok(Pause { start_time, report, writer_id, session, commit_hold: commit_hold? })
+        Ok(Pause { start_time, report, writer_id, session, commit_hold: commit_hold?, job_hold })
     }
 
     /// Also returns when etcd shows the outcome, because the branch's next server waits for this attempt to end.
@@ -170,12 +223,13 @@ impl Attempt<'_> {
     }
 
     /// Ends the primary's writing for good. After an error, the primary that etcd names restarts.
-    async fn switch_servers(&self, pause: Pause, server: ServerAddress) -> Result<SwitchOutcome> {
-        let Pause { start_time, report, writer_id, session, commit_hold } = pause;
+    async fn switch_servers(&self, pause: Pause<'_>, server: ServerAddress) -> Result<SwitchOutcome> {
+        let Pause { start_time, report, writer_id, session, commit_hold, job_hold } = pause;
         let branch = self.compute.branch;
         let shared = &self.primary.server.shared;
         let drain_time = start_time.elapsed();
         commit_hold.confirm_release();
+        job_hold.confirm_release();
         let reader_pids = self.primary.reader_pids.get_or_init(|| report.reader_pids.clone());
         let routes = shared.begin_release()?;
         let release = self.compute.begin_release(server.compute)?;
@@ -232,9 +286,14 @@ impl Attempt<'_> {
             let transfer = TransferReaderLocks { branch, previous_compute: self.call.compute, locks };
             self.gateways.send_notification(&transfer, CALL_TIMEOUT).await;
         }
+        let processes = Processes { session: &session, shared };
+        let unstarted_jobs = processes.list_jobs("it was about to start a job").await.unwrap_or_else(|error| {
+            tracing::warn!(%error, "the swap cannot list the jobs that it has kept from starting");
+            Vec::new()
+        });
         if !reader_pids.is_empty() || self.primary.server.wal_service.get_archive_queue().has_attempt() {
             tokio::spawn(terminate_other_clients(session, reader_pids.clone()));
         }
-        Ok(SwitchOutcome::Switched { pause, ended_listeners })
+        Ok(SwitchOutcome::Switched { pause, ended_listeners, unstarted_jobs })
     }
 }

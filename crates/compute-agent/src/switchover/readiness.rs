@@ -4,12 +4,13 @@ use std::time::Duration;
 
 use branchline_rpc::RpcClient;
 use branchline_rpc::calls::agent::{AttemptSwitch, GetStandbyStatus, StandbyStatus};
-use branchline_rpc::calls::gateway::ServerAddress;
+use branchline_rpc::calls::gateway::{ConnectionReport, ServerAddress};
 use branchline_rpc::calls::swap_timeouts::{CALL_TIMEOUT, HOLD_LIFETIME};
 use branchline_types::{Error, Lsn, Result};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::locks::{LockWaits, sample_lock_waits};
+use super::processes::Processes;
 use crate::primary::Primary;
 use crate::slots;
 use crate::state_limits::LoweredLimits;
@@ -22,6 +23,8 @@ const MAX_CATCH_UP_ROUND_TRIPS: u32 = 4;
 const POLL_INTERVAL: Duration = Duration::from_millis(25);
 /// An attempt reports the replacement's progress after this time.
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(500);
+/// A promotion resets each one. If it exceeds `PROMOTION_TIMEOUT`, the old server restarts and empties them all.
+const MAX_UNLOGGED_RELATION_COUNT: usize = 10_000;
 
 pub struct Replacement<'a> {
     pub rpc: &'a RpcClient,
@@ -34,6 +37,7 @@ pub struct Readiness<'a> {
     pub lowered_limits: LoweredLimits,
     /// On the primary.
     pub lock_waits: LockWaits,
+    pub direct_connections: Vec<ConnectionReport>,
     /// On the primary, for its last flush.
     pub session: tokio_postgres::Client,
     pub unlogged_copy: UnloggedCopy<'a>,
@@ -67,6 +71,13 @@ impl<'a> Replacement<'a> {
                 missing_settings.join(", ")
             )));
         }
+        let unlogged_count = self.primary.server.count_unlogged_relations().await?;
+        if unlogged_count > MAX_UNLOGGED_RELATION_COUNT && !self.call.is_forced {
+            return Err(Error::refused(format!(
+                "the branch has {unlogged_count} unlogged tables, indexes and sequences, and a swap can lose their rows if \
+                there are over {MAX_UNLOGGED_RELATION_COUNT}; drop some, make them logged, or pass --force"
+            )));
+        }
         let server = ServerAddress { compute: self.call.replacement, address, pid };
         self.copy_unlogged_relations(&server).await?;
         Ok(server)
@@ -82,8 +93,10 @@ impl<'a> Replacement<'a> {
         let unlogged_copy = self.copy_unlogged_relations(server).await?;
         let lowered_limits = timeout(CALL_TIMEOUT, LoweredLimits::find_limits(&session, &status.capacities)).await;
         let lowered_limits = lowered_limits.map_err(Error::unavailable)?.map_err(Error::unavailable)?;
+        let processes = Processes { session: &session, shared: &self.primary.server.shared };
+        let direct_connections = processes.list_direct_connections().await?;
         let lock_waits = sample_lock_waits(&session).await?;
-        Ok(Readiness { has_slots, lowered_limits, lock_waits, session, unlogged_copy })
+        Ok(Readiness { has_slots, lowered_limits, lock_waits, direct_connections, session, unlogged_copy })
     }
 
     /// Call it in the pause, because the replacement can have failed or restarted since the last readiness check. Returns

@@ -176,6 +176,9 @@ pub struct SwapSummary {
     pub restart_reason: Option<String>,
     /// How long the gateways held new transactions for the switch.
     pub pause_micros: u64,
+    /// The longest time for which one request waited until a server could run it, also before and after the pause.
+    #[serde(default)]
+    pub longest_wait_micros: u64,
     /// Earlier attempts that resumed the connections without switching.
     pub abandoned_pause_count: usize,
     pub connection_count: usize,
@@ -184,6 +187,12 @@ pub struct SwapSummary {
     /// How many of `ended_connections` are replication connections, whose consumers reconnect and lose nothing.
     #[serde(default)]
     pub ended_replication_count: usize,
+    /// What ends with every old server: connections that bypass the gateways, and jobs that were about to start.
+    #[serde(default)]
+    pub ended_processes: Vec<String>,
+    /// The connections that stay open, and whose transactions a forced swap rolled back.
+    #[serde(default)]
+    pub rolled_back_transactions: Vec<String>,
 }
 
 /// `POST /v1/databases/{database}/branches/{branch}/recover` returns the [`Branch`]. It ends the branch's log at the

@@ -1,9 +1,11 @@
 //! Nodes.
 
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-/// `GET /v1/nodes` returns an array of these. `POST /v1/nodes/{node}/drain` returns one once the node has no work.
+/// `GET /v1/nodes` returns an array of these.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct Node {
     pub name: String,
@@ -18,6 +20,16 @@ pub struct Node {
     pub faults: Vec<String>,
     /// Computes, shards or log replicas, according to the role.
     pub assignment_count: usize,
+}
+
+/// `POST /v1/nodes/{node}/drain` returns it once the node has no work.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct DrainedNode {
+    #[serde(flatten)]
+    pub node: Node,
+    /// The swaps that moved a compute agent's servers, by `DATABASE/BRANCH`.
+    #[serde(default)]
+    pub swaps: BTreeMap<String, super::SwapSummary>,
 }
 
 /// The result of `GET /v1/nodes/{node}/drain`.

@@ -9,11 +9,11 @@ use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
 use super::{ApiResult, Body, Shared};
-use crate::api::{Deleted, DrainProgress, Installation, Node};
+use crate::api::{Deleted, DrainProgress, DrainedNode, Installation, Node};
 use crate::controller::Controller;
 use crate::drain_progress::describe_remaining_work;
 use crate::request::RequestId;
-use crate::{nodes, swap, views};
+use crate::{drain_swaps, nodes, swap, views};
 
 pub fn build_routes() -> OpenApiRouter<Arc<Controller>> {
     OpenApiRouter::new()
@@ -30,10 +30,11 @@ async fn list_nodes(State(controller): Shared) -> ApiResult<Vec<Node>> {
     Ok(Json(views::build_nodes(&controller, &nodes)))
 }
 
-#[utoipa::path(post, path = "/v1/nodes/{node}/drain", responses((status = OK, body = Node)))]
-async fn drain_node(State(controller): Shared, request: RequestId, Path(node): Path<String>) -> ApiResult<Node> {
+#[utoipa::path(post, path = "/v1/nodes/{node}/drain", responses((status = OK, body = DrainedNode)))]
+async fn drain_node(State(controller): Shared, request: RequestId, Path(node): Path<String>) -> ApiResult<DrainedNode> {
     let node = nodes::drain_node(&controller, &request, &node).await?;
-    Ok(Json(views::build_nodes(&controller, &[node]).remove(0)))
+    let swaps = drain_swaps::list_summaries(&controller, &node.name).await?;
+    Ok(Json(DrainedNode { node: views::build_nodes(&controller, &[node]).remove(0), swaps }))
 }
 
 #[utoipa::path(get, path = "/v1/nodes/{node}/drain", responses((status = OK, body = DrainProgress)))]

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use branchline_metadata::Versioned;
-use branchline_metadata::records::{BranchRecord, ComputeRecord, ComputeState, EndpointRecord, NodeRole};
+use branchline_metadata::records::{BranchRecord, ComputeRecord, ComputeSpec, ComputeState, EndpointRecord, NodeRole};
 use branchline_rpc::calls::agent::StopIdleCompute;
 use branchline_types::{BranchId, DatabaseId, Result, Timestamp};
 use parking_lot::Mutex;
@@ -18,7 +18,7 @@ use crate::liveness::{FleetSize, MoveLimits, Symptom, observe_cluster, observe_s
 use crate::placement::Priority;
 use crate::request::RequestId;
 use crate::resources::CacheDemand;
-use crate::{computes, endpoints, swap};
+use crate::{computes, drain_swaps, endpoints, swap};
 
 /// The command of an operation that failed during a route change has this long to repeat it.
 const ROUTE_CHANGE_TIMEOUT: Duration = Duration::from_secs(5);
@@ -178,8 +178,12 @@ fn is_database_deleted(controller: &Controller, branch: BranchId) -> bool {
 async fn move_compute(controller: &Controller, compute: &ComputeRecord) -> Result<()> {
     // The step may have been queued for a long time.
     let current = controller.metadata.get_record::<ComputeRecord>(&compute.branch).await?;
-    if current.is_some_and(|current| current.get_primary().id == compute.get_primary().id) {
-        swap::swap_compute(controller, &RequestId::generate(), compute.branch, &SwapCompute::default()).await?;
+    let ComputeSpec { id, node, .. } = compute.get_primary();
+    if current.is_none_or(|current| current.get_primary().id != *id) {
+        return Ok(());
     }
-    Ok(())
+    if controller.nodes.get_record(node).is_some_and(|node| node.is_draining) {
+        return drain_swaps::run_swap(controller, node, compute.branch).await;
+    }
+    swap::swap_compute(controller, &RequestId::generate(), compute.branch, &SwapCompute::default()).await.map(drop)
 }

@@ -11,6 +11,7 @@
 //! instead.
 
 mod installation;
+mod summary;
 mod switchover;
 
 use std::time::Duration;
@@ -23,6 +24,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
 pub use self::installation::{get_default_installation, set_default_installation};
+pub use self::summary::complete_summary;
 use self::switchover::Switchover;
 use crate::api::{SwapCompute, SwapSummary};
 use crate::controller::{Controller, RETRY_DELAY, retry_until_timeout};
@@ -80,6 +82,22 @@ fn summarize_restart(reason: impl ToString) -> SwapSummary {
     SwapSummary { restart_reason: Some(reason.to_string()), ..SwapSummary::default() }
 }
 
+/// Returns the addresses of the reachable gateways, and the names of the others.
+fn list_gateways(controller: &Controller) -> (Vec<String>, Vec<NodeName>) {
+    let nodes = controller.nodes.list_records(&());
+    let (reachable, unreachable): (Vec<_>, Vec<_>) =
+        nodes.iter().filter(|node| node.role == NodeRole::Gateway).partition(|node| node.is_reachable);
+    let addresses = reachable.iter().map(|gateway| gateway.control_address.clone()).collect();
+    (addresses, unreachable.iter().map(|gateway| gateway.name.clone()).collect())
+}
+
+/// A forced swap continues one in progress that has the requested target. A drain's can otherwise wait without an end.
+fn can_join_swap(options: &SwapCompute, replacement: &ComputeSpec) -> bool {
+    options.force
+        && options.node.as_deref().is_none_or(|node| NodeName::from(node) == replacement.node)
+        && (options.postgres_directory.is_none() || options.postgres_directory == replacement.postgres_directory)
+}
+
 /// Assigns the new server: as a replacement if the current one responds, and otherwise as the primary.
 async fn build_assignment(
     controller: &Controller,
@@ -87,6 +105,13 @@ async fn build_assignment(
     options: &SwapCompute,
     deadline: Instant,
 ) -> Result<(Transaction, (ComputeId, SwapPlan))> {
+    if let Some(current) = controller.metadata.get_record::<ComputeRecord>(&branch).await?
+        && let Some(other) = current.get_replacement()
+        && other.expires_at > controller.clock.get_time()
+        && can_join_swap(options, &other.spec)
+    {
+        return Ok((Transaction::new().require_unchanged(&current), (other.spec.id, SwapPlan::Switch)));
+    }
     let (current, is_serving) = wait_for_swappable_server(controller, branch, options.force, deadline).await?;
     let branch_record = names::get_live_branch(controller, branch).await?;
     let standby = current.as_ref().and_then(|current| find_usable_standby(controller, current));

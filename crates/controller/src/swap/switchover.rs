@@ -3,9 +3,9 @@
 use std::convert::Infallible;
 use std::time::Duration;
 
-use branchline_metadata::records::{ComputeRecord, ComputeSpec, NodeRecord, NodeRole, Replacement};
+use branchline_metadata::records::{ComputeRecord, ComputeSpec, NodeRecord, Replacement};
 use branchline_metadata::{TableCache, Transaction};
-use branchline_rpc::calls::agent::{AttemptSwitch, GetSwitchReport, PrimaryState, SwitchOutcome};
+use branchline_rpc::calls::agent::{AttemptSwitch, PrimaryState, SwitchOutcome};
 use branchline_rpc::calls::gateway::CancelSwap;
 use branchline_rpc::calls::swap_timeouts::{CALL_TIMEOUT, MAX_ATTEMPT_OVERHEAD, PROMOTION_CALL_TIMEOUT};
 use branchline_types::{BranchId, ComputeId, Error, NodeName, Result};
@@ -13,8 +13,9 @@ use futures::future::join_all;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 
+use super::summary::complete_summary;
 use super::{
-    INITIAL_PROGRESS, build_abandonment, confirm_primary_state, holds_handover, set_replacement, summarize_restart,
+    INITIAL_PROGRESS, build_abandonment, confirm_primary_state, holds_handover, list_gateways, set_replacement,
 };
 use crate::api::SwapSummary;
 use crate::computes;
@@ -58,28 +59,17 @@ impl Switchover<'_> {
             return Err(Error::internal("the new server failed during the switch, and another one has restarted"));
         }
         computes::wait_for_compute(self.controller, self.branch).await?;
-        // Only the new server knows how it began: another controller may have led the switch, or a reply may be lost.
-        let request = GetSwitchReport { branch: self.branch };
-        let get_report = || computes::call_agent(self.controller, self.branch, &request, CALL_TIMEOUT);
-        let Some(report) = retry_until_timeout(PROMOTION_CALL_TIMEOUT, get_report).await?.flatten() else {
-            return Ok(summarize_restart("a server failed during the swap"));
-        };
-        let ended_connections = report.blockers.iter().chain(&report.unmovable).map(ToString::to_string);
-        Ok(SwapSummary {
-            connection_count: report.connection_count,
-            ended_connections: ended_connections.chain(summary.ended_connections).collect(),
-            ended_replication_count: report.unmovable.iter().filter(|ended| ended.is_replication).count(),
-            ..summary
-        })
+        complete_summary(self.controller, self.branch, self.id, summary).await
     }
 
     async fn repeat_attempts(&self, summary: &mut SwapSummary, progress: &Mutex<String>) -> Result<()> {
         let metadata = &self.controller.metadata;
         let mut has_switched = false;
+        let mut deadline = self.deadline;
         let drain_deadline = self.deadline.min(Instant::now() + self.drain_timeout);
         loop {
             // The switch needs no etcd, so it may have happened during an outage.
-            let remaining_time = self.deadline.saturating_duration_since(Instant::now());
+            let remaining_time = deadline.saturating_duration_since(Instant::now());
             let record =
                 retry_until_timeout(remaining_time, || metadata.get_record::<ComputeRecord>(&self.branch)).await?;
             if record.as_ref().is_some_and(|record| record.get_primary().id == self.id) {
@@ -115,15 +105,16 @@ impl Switchover<'_> {
             let is_repeated_force = self.is_forced && summary.abandoned_pause_count > 0;
             let drain_time =
                 if is_repeated_force { self.drain_timeout } else { remaining_time.min(self.drain_timeout) };
-            let outcome = self.attempt_switch(record.get_primary(), spec, drain_time, unreported_writer_timeout).await;
+            let outcome =
+                self.attempt_switch(record.get_primary(), spec, drain_time, unreported_writer_timeout, deadline).await;
             // A failed replacement has no faulty status, and the next swap would choose its host again.
             let outcome = outcome.inspect_err(|_| self.controller.recent_faults.record_failure(&spec.node))?;
-            // Only an attempt that reaches `drain_deadline` ends the transactions of unreachable gateways.
-            let needs_forced_attempt =
-                self.is_forced && !unreported_writer_timeout.is_zero() && matches!(outcome, SwitchOutcome::Blocked(_));
+            // Only an attempt that reaches `drain_deadline` ends the transactions of unreachable gateways, and catalog locks.
+            let needs_forced_attempt = self.is_forced && !unreported_writer_timeout.is_zero();
             let (description, retry_delay) = match outcome {
-                SwitchOutcome::Switched { pause, ended_listeners } => {
-                    summary.ended_connections = ended_listeners.iter().map(ToString::to_string).collect();
+                SwitchOutcome::Switched { pause, ended_listeners, unstarted_jobs } => {
+                    summary.ended_connections.extend(ended_listeners.iter().map(ToString::to_string));
+                    summary.ended_processes.extend(unstarted_jobs.iter().map(ToString::to_string));
                     has_switched = true;
                     summary.pause_micros = pause.as_micros() as u64;
                     let recording = self.controller.computes.wait_until(|computes| {
@@ -133,13 +124,21 @@ impl Switchover<'_> {
                     continue;
                 }
                 SwitchOutcome::NotReady(description) => (description, RETRY_DELAY),
+                SwitchOutcome::EndedLockers(lockers) => {
+                    // The replacement could not warm until now. The first extension is the only one.
+                    if summary.ended_connections.is_empty() {
+                        deadline = deadline.max(Instant::now() + self.drain_timeout);
+                    }
+                    summary.ended_connections.extend(lockers.iter().map(ToString::to_string));
+                    (INITIAL_PROGRESS.to_owned(), RETRY_DELAY)
+                }
                 SwitchOutcome::Blocked(description) => {
                     tracing::info!(branch = %self.branch, reason = description, "a swap resumed the connections");
                     summary.abandoned_pause_count += 1;
                     (description, PAUSE_INTERVAL)
                 }
             };
-            if Instant::now() + retry_delay > self.deadline && !needs_forced_attempt {
+            if Instant::now() + retry_delay > deadline && !needs_forced_attempt {
                 return Err(Error::refused(format!("the swap timed out, and the old server stays: {description}")));
             }
             *progress.lock() = description;
@@ -177,7 +176,7 @@ impl Switchover<'_> {
     async fn cancel_at_gateways(&self) {
         let request = CancelSwap { branch: self.branch };
         let rpc = &self.controller.context.rpc;
-        let (addresses, _) = self.list_gateways();
+        let (addresses, _) = list_gateways(self.controller);
         join_all(addresses.iter().map(|address| rpc.send_call(address, &request, CALL_TIMEOUT))).await;
     }
 
@@ -201,24 +200,16 @@ impl Switchover<'_> {
         }
     }
 
-    /// Returns the addresses of the reachable gateways, and the names of the others.
-    fn list_gateways(&self) -> (Vec<String>, Vec<NodeName>) {
-        let nodes = self.controller.nodes.list_records(&());
-        let (reachable, unreachable): (Vec<_>, Vec<_>) =
-            nodes.iter().filter(|node| node.role == NodeRole::Gateway).partition(|node| node.is_reachable);
-        let addresses = reachable.iter().map(|gateway| gateway.control_address.clone()).collect();
-        (addresses, unreachable.iter().map(|gateway| gateway.name.clone()).collect())
-    }
-
     async fn attempt_switch(
         &self,
         old: &ComputeSpec,
         new: &ComputeSpec,
         remaining_time: Duration,
         unreported_writer_timeout: Duration,
+        deadline: Instant,
     ) -> Result<SwitchOutcome> {
         let nodes = &self.controller.nodes;
-        let (gateway_addresses, unreachable_gateways) = self.list_gateways();
+        let (gateway_addresses, unreachable_gateways) = list_gateways(self.controller);
         let request = AttemptSwitch {
             compute: old.id,
             replacement: new.id,
@@ -234,7 +225,7 @@ impl Switchover<'_> {
             error = nodes.wait_until(|nodes| find_control_address(nodes, &old.node).err()) => Err(error),
         };
         match result {
-            Err(error) if error.is_retryable() && Instant::now() + PAUSE_INTERVAL > self.deadline => {
+            Err(error) if error.is_retryable() && Instant::now() + PAUSE_INTERVAL > deadline => {
                 Err(Error::internal(format!("the swap timed out, and the old server may restart: {error}")))
             }
             Err(error) if error.is_retryable() => Ok(SwitchOutcome::NotReady(error.message)),

@@ -79,6 +79,11 @@ impl Attachment {
             upper_quartile_age: report.upper_quartile_age.min(MAX_REPORTED_DURATION),
             remaining_time: report.remaining_time.min(MAX_REPORTED_DURATION),
             unmovable: limit_connections(report.unmovable),
+            direct_connections: Vec::new(),
+            unprepared_count: report.unprepared_count.min(MAX_REPORTED_COUNT),
+            // It would delay a forced swap too.
+            queued_count: 0,
+            unprepared: limit_connections(report.unprepared),
         }
     }
 }
@@ -130,6 +135,30 @@ impl ForwardedCall for PrepareSwap {
     }
 }
 
+impl ForwardedCall for WaitForBackends {
+    fn get_scope(&self) -> (DatabaseId, Duration) {
+        (self.branch.get_database(), self.timeout)
+    }
+
+    fn merge_response(&self, total: &mut SwapReport, source: &Attachment, response: Result<SwapReport>) {
+        total.add_report(source.limit_report(response.unwrap_or_default()));
+    }
+}
+
+impl ForwardedCall for GetClientImpact {
+    fn get_scope(&self) -> (DatabaseId, Duration) {
+        (self.branch.get_database(), Self::TIMEOUT)
+    }
+
+    fn merge_response(&self, total: &mut ClientImpact, source: &Attachment, response: Result<ClientImpact>) {
+        let ClientImpact { longest_wait, rolled_back } = response.unwrap_or_default();
+        total.add_impact(ClientImpact {
+            longest_wait: longest_wait.min(MAX_REPORTED_DURATION),
+            rolled_back: source.limit_report(SwapReport { unmovable: rolled_back, ..Default::default() }).unmovable,
+        });
+    }
+}
+
 impl ForwardedCall for AttachListeners {
     fn get_scope(&self) -> (DatabaseId, Duration) {
         (self.branch.get_database(), ATTACH_TIMEOUT)
@@ -155,6 +184,7 @@ macro_rules! forward_notifications {
 forward_notifications! {
     PrepareRoute: |call| (call.current_branch.get_database(), PREPARE_TIMEOUT);
     SyncRoute: |call| (call.database, ROUTE_DRAIN_TIMEOUT);
+    PacePreparations: |call| (call.branch.get_database(), Duration::ZERO);
     ResumeConnections: |call| (call.branch.get_database(), Duration::ZERO);
     TransferReaderLocks: |call| (call.branch.get_database(), Duration::ZERO);
     CancelSwap: |call| (call.branch.get_database(), Duration::ZERO);

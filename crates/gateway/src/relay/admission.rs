@@ -32,7 +32,7 @@ impl Relay {
         let now = self.get_message_time();
         let is_admitted = match mode {
             RelayMode::Open => true,
-            RelayMode::Hold(_) if activity.has_transient_state(now) => true,
+            RelayMode::Hold(_) if activity.is_using_state(now) => true,
             RelayMode::Hold(hold) => hold.admit_unit(&mut activity, signature, &mut self.permit, context),
             RelayMode::Drain { .. } => is_continuation,
             RelayMode::RollBack | RelayMode::Leave => false,
@@ -40,6 +40,11 @@ impl Relay {
         if is_admitted {
             self.permit = None;
             activity.begin_unit(signature, now);
+        }
+        if is_admitted && self.restoration_batch_count == 0 {
+            activity.impact.end_wait();
+        } else if !is_pipelined {
+            activity.impact.begin_wait();
         }
         is_admitted
     }

@@ -77,6 +77,7 @@ impl Session<'_> {
             return self.roll_back_transaction(backend).await;
         }
         self.gateway.metrics.forced_rollbacks.inc();
+        self.handle.record_forced_rollback();
         self.record_boundary();
         Ok(())
     }
@@ -118,6 +119,7 @@ impl Session<'_> {
         self.relay.tracker.unnamed_statement.record_backend_change();
         self.relay.is_rolled_back = true;
         self.gateway.metrics.forced_rollbacks.inc();
+        self.handle.record_forced_rollback();
         self.record_boundary();
         Ok(())
     }

@@ -240,11 +240,17 @@ impl<'a> Session<'a> {
                 RelayExit::Signalled | RelayExit::Stopped => {}
                 RelayExit::Lendable => self.lend_socket(&mut backend).await?,
                 RelayExit::Restored => {
+                    self.handle.activity.lock().impact.end_wait();
                     let departure = self.unconfirmed_departure.take().expect("a restoration follows a departure");
                     self.report_parameters(&departure.parameters, &mut backend).await?;
                 }
                 RelayExit::RolledBackTransaction => self.restore_interrupted_work(&mut backend).await?,
-                RelayExit::ReplacedError(error) => self.relay.send_error(&error).await?,
+                RelayExit::ReplacedError(error) => {
+                    if self.relay.is_cancelling {
+                        self.handle.record_forced_rollback();
+                    }
+                    self.relay.send_error(&error).await?
+                }
                 RelayExit::Failed(error) => return Err(error),
                 RelayExit::ClientClosed => return Ok(None),
                 RelayExit::BackendClosed(None) if self.relay.is_terminated => return Ok(None),

@@ -181,17 +181,14 @@ impl Session<'_> {
         }
         self.relay.tracker.unnamed_statement.record_backend_change();
         let is_holding_locks = self.spare.as_ref().is_some_and(|spare| spare.is_holding_locks());
-        let spare = match self.spare.take() {
-            Some(spare) => spare.into_backend(target).await,
-            None => None,
-        };
+        let spare = self.take_spare(target, state).await;
         let can_pipeline = spare.is_some()
             && target.branch == departure.target.branch
             && !state.is_listening()
             && self.unreported_requests.0.is_empty();
         let mut backend = match spare {
             Some(backend) => backend,
-            None => Backend::open(target.clone(), &self.login).await?,
+            None => self.observe_client(Backend::open(target.clone(), &self.login.clone()), || ()).await?,
         };
         let mut requests = backend.build_restoration(state, self.gateway.directory.may_be_standby(target));
         let is_awaited = std::mem::take(&mut self.handle.activity.lock().is_lock_transfer_awaited);
@@ -207,7 +204,7 @@ impl Session<'_> {
                 requests.messages.0.extend(&self.unreported_requests.0);
                 requests.end_batch();
             }
-            backend.run_requests(&requests).await?.check_success()?;
+            self.observe_client(backend.run_requests(&requests), || ()).await?.check_success()?;
             self.unreported_requests = Messages::default();
         }
         Ok(backend)

@@ -1,11 +1,14 @@
 //! The backend that a session opens in advance on its branch's replacement server, or on its endpoint's next branch.
 
+use std::pin::pin;
 use std::sync::Arc;
+use std::time::Duration;
 
 use branchline_rpc::calls::gateway::ServerAddress;
 use branchline_session_protocol::{BlockingReason, RelationLock, SessionState};
 use futures::FutureExt;
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep, timeout};
+use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::Session;
@@ -13,8 +16,16 @@ use crate::Gateway;
 use crate::backend::{Backend, Login};
 use crate::control::SwapState;
 use crate::directory::{EndpointVersion, Target};
-use crate::protocol::{SqlResult, sqlstate};
+use crate::preparation_queue::PreparationQueue;
+use crate::protocol::{SqlError, SqlResult, sqlstate};
 use crate::registry::SessionHandle;
+
+/// A preparation that takes longer is waiting, as for a lock, and must not keep the queue from advancing.
+const MAX_PERMIT_DURATION: Duration = Duration::from_secs(2);
+/// A silent connection may be broken, and is replaced once. More would fill the server with backends that wait for a lock.
+const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(10);
+const MIN_RETRY_DELAY: Duration = Duration::from_millis(50);
+const MAX_RETRY_DELAY: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Purpose {
@@ -29,6 +40,8 @@ pub struct SpareBackend {
     target: Target,
     purpose: Purpose,
     task: AbortOnDropHandle<SqlResult<Backend>>,
+    /// Cancelling it makes the task leave the queue, and repeat no failed attempt.
+    delays: CancellationToken,
 }
 
 impl SpareBackend {
@@ -37,11 +50,17 @@ impl SpareBackend {
     }
 
     /// Returns `None` if the backend is for another target, could not be prepared, or has ended since.
-    pub async fn into_backend(self, target: &Target) -> Option<Backend> {
+    async fn wait_for_backend(self, target: &Target) -> Option<Backend> {
         let spare = (self.target == *target).then_some(self)?;
         let mut backend = spare.task.await.ok()?.ok()?;
         // An unused backend sends nothing but its last error.
         backend.peer.receive_bytes().now_or_never().is_none().then_some(backend)
+    }
+
+    /// Like `wait_for_backend`, but it waits for no other session's preparation.
+    async fn into_backend(self, target: &Target) -> Option<Backend> {
+        self.delays.cancel();
+        self.wait_for_backend(target).await
     }
 }
 
@@ -59,8 +78,11 @@ struct Preparation {
     gateway: Arc<Gateway>,
     handle: Arc<SessionHandle>,
     login: Arc<Login>,
-    /// False for a route change, which does not wait for a queue of preparations and which no refusal prevents.
+    /// False for a route change, which no refusal prevents.
     is_swap: bool,
+    queue: Option<Arc<PreparationQueue>>,
+    /// That of the `SpareBackend`.
+    delays: CancellationToken,
 }
 
 impl Preparation {
@@ -75,23 +97,60 @@ impl Preparation {
             state.cache_profile = Arc::default();
         }
         if let Some(previous) = previous
-            && let Some(mut backend) = previous.into_backend(&target).await
+            && let Some(mut backend) = previous.wait_for_backend(&target).await
             && backend.restore_state(&state).await.is_ok()
         {
             return Ok(backend);
         }
-        let _permit = if self.is_swap { self.gateway.preparation_permits.acquire().await.ok() } else { None };
-        let open_backend = async {
-            let mut backend = Backend::open_spare(target, &self.login).await?;
-            backend.restore_warm_state(&state).await.map(|()| backend)
+        if !self.is_swap {
+            return self.open_backend(&target, &state).await;
+        }
+        let permit = match &self.queue {
+            Some(queue) => self.delays.run_until_cancelled(queue.acquire_permit()).await,
+            None => None,
         };
-        let opened = open_backend.await;
-        // These cannot recur after the promotion: a conflict with recovery, and a login trigger that a standby cannot run.
-        let standby_codes =
-            [sqlstate::SERIALIZATION_FAILURE, sqlstate::READ_ONLY_TRANSACTION, sqlstate::FEATURE_NOT_SUPPORTED];
-        let refusal = opened.as_ref().err().filter(|error| {
-            self.is_swap && !error.is_transient() && !standby_codes.iter().any(|code| error.has_code(code))
-        });
+        let mut attempts = pin!(self.repeat_attempts(&target, &state));
+        if let Ok(opened) = timeout(MAX_PERMIT_DURATION, &mut attempts).await {
+            return opened;
+        }
+        drop(permit);
+        self.handle.progress.lock().preparation_delay.get_or_insert("the new server has not answered".to_owned());
+        attempts.await
+    }
+
+    async fn open_backend(&self, target: &Target, state: &SessionState) -> SqlResult<Backend> {
+        let mut backend = Backend::open_spare(target.clone(), &self.login).await?;
+        backend.restore_warm_state(state).await.map(|()| backend)
+    }
+
+    /// Returns once the backend is ready, or the standby has refused it for good.
+    async fn repeat_attempts(&self, target: &Target, state: &SessionState) -> SqlResult<Backend> {
+        // The second is a conflict with recovery.
+        let can_retry = |error: &SqlError| error.is_transient() || error.has_code(sqlstate::SERIALIZATION_FAILURE);
+        let mut retry_delay = MIN_RETRY_DELAY;
+        let mut has_timed_out = false;
+        let opened = loop {
+            let duration = if has_timed_out { Duration::MAX } else { ATTEMPT_TIMEOUT };
+            let Ok(opened) = timeout(duration, self.open_backend(target, state)).await else {
+                has_timed_out = true;
+                continue;
+            };
+            match opened {
+                // An abandoned backend keeps its slot until it gets its lock.
+                Err(error)
+                    if can_retry(&error) || (has_timed_out && error.has_code(sqlstate::TOO_MANY_CONNECTIONS)) =>
+                {
+                    self.handle.progress.lock().preparation_delay = Some(error.to_string());
+                    let delay = sleep(retry_delay.mul_f64(rand::random_range(0.5..1.0)));
+                    self.delays.run_until_cancelled(delay).await.ok_or(error)?;
+                    retry_delay = MAX_RETRY_DELAY.min(retry_delay * 2);
+                }
+                opened => break opened,
+            }
+        };
+        // Such a connection logs in after the promotion, as for a login trigger that a standby cannot run.
+        let standby_codes = [sqlstate::READ_ONLY_TRANSACTION, sqlstate::FEATURE_NOT_SUPPORTED];
+        let refusal = opened.as_ref().err().filter(|error| !standby_codes.iter().any(|code| error.has_code(code)));
         self.handle.progress.lock().login_refusal = refusal.map(|error| format!("the new server answered: {error}"));
         opened
     }
@@ -99,7 +158,10 @@ impl Preparation {
 
 impl Drop for Preparation {
     fn drop(&mut self) {
-        self.gateway.registry.update_progress(&self.handle, |progress| progress.preparation_count -= 1);
+        self.gateway.registry.update_progress(&self.handle, |progress| {
+            progress.preparation_count -= 1;
+            progress.preparation_delay = None;
+        });
     }
 }
 
@@ -137,6 +199,9 @@ async fn open_lock_holder(
 impl Session<'_> {
     /// Starts giving the spare backend on the next target the state of `backend`, or closes it.
     pub(super) fn update_spare(&mut self, swap: &SwapState, backend: &Backend) {
+        if let Some(replacement) = &swap.replacement {
+            self.handle.activity.lock().impact.attach_to(&replacement.impact);
+        }
         let previous = self.spare.take();
         let may_move = backend.state.blocking_reason.as_ref().is_none_or(BlockingReason::is_transient);
         let Some((target, preparation_time)) = find_next_target(swap, &backend.target).filter(|_| may_move) else {
@@ -149,11 +214,18 @@ impl Session<'_> {
             return;
         }
         self.gateway.registry.update_progress(self.handle, |progress| progress.preparation_count += 1);
+        let previous = previous.filter(|spare| spare.target == target);
+        let delays = previous.as_ref().map(|spare| spare.delays.clone()).unwrap_or_default();
+        // Later connections bypass the queue, so it only shrinks. The new host must sustain their rate anyway.
+        let login_time = self.handle.activity.lock().login_time;
+        let queue = swap.replacement.as_ref().map(|replacement| replacement.queue.clone());
         let preparation = Preparation {
             gateway: self.gateway.clone(),
             handle: self.handle.clone(),
             login: self.login.clone(),
             is_swap,
+            queue: queue.filter(|queue| is_swap && login_time <= queue.creation_time),
+            delays: delays.clone(),
         };
         // A standby refuses `LISTEN`.
         let mut state = SessionState { channels: Vec::new(), open_transaction: None, ..backend.state.clone() };
@@ -162,7 +234,34 @@ impl Session<'_> {
             state.sequences = Default::default();
         }
         let task = tokio::spawn(preparation.prepare_backend(previous, target.clone(), state));
-        self.spare = Some(SpareBackend { target, purpose, task: AbortOnDropHandle::new(task) });
+        self.spare = Some(SpareBackend { target, purpose, task: AbortOnDropHandle::new(task), delays });
+    }
+
+    /// Returns the spare backend if it is on `target`. It stays in the queue only while nothing waits for it.
+    pub(super) async fn take_spare(&mut self, target: &Target, state: &SessionState) -> Option<Backend> {
+        let spare = self.spare.take()?;
+        let delays = spare.delays.clone();
+        // The switch waits for listeners, and DDL on the new server for the locks of open transactions.
+        if state.is_listening() || self.relay.tracker.is_in_transaction() {
+            delays.cancel();
+        }
+        self.observe_client(spare.wait_for_backend(target), || delays.cancel()).await
+    }
+
+    /// Runs `step` of a move. Once the client has sent a request, it records the wait and calls `on_request`.
+    pub(super) async fn observe_client<T>(&mut self, step: impl Future<Output = T>, on_request: impl FnOnce()) -> T {
+        let mut step = pin!(step);
+        if !self.relay.client.has_unaccepted_bytes() {
+            tokio::select! {
+                biased;
+                result = &mut step => return result,
+                // After an error, the relay's next read finds the closure again.
+                Ok(()) = self.relay.client.receive_bytes() => {}
+            }
+        }
+        self.handle.activity.lock().impact.begin_wait();
+        on_request();
+        step.await
     }
 
     /// `server` is the branch's current one, and has replaced the backend's.
@@ -201,6 +300,7 @@ impl Session<'_> {
             target: target.clone(),
             purpose: Purpose::LockTransfer,
             task: AbortOnDropHandle::new(task),
+            delays: CancellationToken::new(),
         });
     }
 }

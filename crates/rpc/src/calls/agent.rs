@@ -173,7 +173,7 @@ pub struct AttemptSwitch {
     pub is_forced: bool,
     /// The time until the swap's timeout.
     pub remaining_time: Duration,
-    /// The time until a forced swap may end the transactions of `unreachable_gateways`.
+    /// The time until a forced swap may end the transactions of `unreachable_gateways`, and those that lock a catalog.
     pub unreported_writer_timeout: Duration,
 }
 define_call!(AttemptSwitch => SwitchOutcome);
@@ -181,11 +181,23 @@ define_call!(AttemptSwitch => SwitchOutcome);
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum SwitchOutcome {
     /// The replacement accepts writes. Gateways held all connections for `pause`.
-    Switched { pause: Duration, ended_listeners: Vec<ConnectionReport> },
+    Switched { pause: Duration, ended_listeners: Vec<ConnectionReport>, unstarted_jobs: Vec<ConnectionReport> },
     /// No connection was held. The text describes the replacement's progress.
     NotReady(String),
+    /// The attempt failed after a forced swap's timeout, so these holders of catalog locks were terminated.
+    EndedLockers(Vec<ConnectionReport>),
     /// Connections were held and have resumed. The text names the cause.
     Blocked(String),
+}
+
+/// Returns the busy fraction of the host's CPU.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct MeasureCpuUtilization;
+define_call!(MeasureCpuUtilization => f64);
+
+impl MeasureCpuUtilization {
+    /// Linux counts in steps of 10 ms.
+    pub const DURATION: Duration = Duration::from_millis(250);
 }
 
 /// Waits briefly for a replacement to replay up to `head_lsn`, and reports its progress. An error other than

@@ -2,11 +2,13 @@
 //!
 //! A swap sends each call to all gateways in parallel:
 //!
-//! 1. [`PrepareSwap`], once the replacement runs as a hot standby.
-//! 2. [`HoldConnections`], repeatedly, until every report is drained. To abort, [`ResumeConnections`] without a server.
+//! 1. [`PrepareSwap`], once the replacement runs as a hot standby, and meanwhile [`PacePreparations`].
+//! 2. [`HoldConnections`] and [`WaitForBackends`], repeatedly, until every report is drained. To abort,
+//!    [`ResumeConnections`] without a server.
 //! 3. [`ResumeConnections`], before the promotion: the new server holds the requests until then. If any gateway reported
 //!    listeners, it follows the promotion and [`AttachListeners`] instead.
 //! 4. [`TransferReaderLocks`], if any gateway reported readers.
+//! 5. [`GetClientImpact`].
 //!
 //! Safety never depends on these calls: the log admits one writer. They only spare the clients errors and waits.
 
@@ -78,8 +80,53 @@ pub struct PrepareSwap {
 }
 define_call!(PrepareSwap => SwapReport);
 
-/// [`PrepareSwap`] returns after this time, and the remaining backends open in the background.
+/// After this time [`PrepareSwap`] reports the remaining connections as `unprepared`, and continues to prepare them.
 pub const PREPARE_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// Adjusts how many backends a gateway prepares at once.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct PacePreparations {
+    pub branch: BranchId,
+    /// Of the replacement's host, where 1 is saturation.
+    pub cpu_utilization: f64,
+}
+define_call!(PacePreparations => ());
+
+/// Waits for the backends of the connections that exist when it arrives. Later connections cannot prolong it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct WaitForBackends {
+    pub branch: BranchId,
+    pub timeout: Duration,
+}
+define_call!(WaitForBackends => SwapReport);
+
+/// Returns what the swap to `replacement` has cost the clients, once their held requests have reached a server.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GetClientImpact {
+    pub branch: BranchId,
+    pub replacement: ComputeId,
+}
+define_call!(GetClientImpact => ClientImpact);
+
+impl GetClientImpact {
+    /// A request that still waits after this time counts with its wait so far.
+    pub const TIMEOUT: Duration = Duration::from_secs(5);
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct ClientImpact {
+    /// From a request's arrival at the gateway until a backend could run it.
+    pub longest_wait: Duration,
+    /// The connections whose transactions a forced drain has rolled back.
+    pub rolled_back: Vec<ConnectionReport>,
+}
+
+impl ClientImpact {
+    pub fn add_impact(&mut self, other: Self) {
+        self.longest_wait = self.longest_wait.max(other.longest_wait);
+        self.rolled_back.extend(other.rolled_back);
+    }
+}
 
 /// Which transactions may start. The default admits none.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -166,7 +213,7 @@ pub struct SwapReport {
     pub completed_count: u64,
     /// Transactions can still start.
     pub is_admitting: bool,
-    /// Connections with an open transaction, or with state that cannot move and will probably be released soon.
+    /// Connections with an open transaction, or that are still using state that cannot move.
     pub blocker_count: usize,
     /// The blockers that `must_hold_suspects` would have held.
     pub suspect_count: usize,
@@ -180,6 +227,14 @@ pub struct SwapReport {
     pub remaining_time: Duration,
     /// Connections that the swap will end, because their state cannot move.
     pub unmovable: Vec<ConnectionReport>,
+    /// Connections that bypass the gateways, and which the swap will therefore end. The old server's agent adds them.
+    pub direct_connections: Vec<ConnectionReport>,
+    /// Connections whose backends on the replacement were not ready at the call's timeout.
+    pub unprepared_count: usize,
+    /// Those of them whose preparation has not started.
+    pub queued_count: usize,
+    /// Some of the others.
+    pub unprepared: Vec<ConnectionReport>,
 }
 
 /// The durations of longer transactions vary by more than a swap's whole pause, so their predictions get a margin.
@@ -217,6 +272,9 @@ impl SwapReport {
         self.upper_quartile_age = self.upper_quartile_age.max(other.upper_quartile_age);
         self.remaining_time = self.remaining_time.max(other.remaining_time);
         self.unmovable.extend(other.unmovable);
+        self.unprepared_count += other.unprepared_count;
+        self.queued_count += other.queued_count;
+        self.unprepared.extend(other.unprepared);
     }
 }
 
@@ -255,4 +313,8 @@ pub enum HostPath {
     /// The host's kernel accepts a connection, but the agent does not answer in time.
     AcceptsConnections,
     Answers,
+}
+
+pub fn format_connections(connections: &[ConnectionReport]) -> String {
+    connections.iter().map(ToString::to_string).collect::<Vec<_>>().join("; ")
 }

@@ -6,7 +6,7 @@ use std::sync::OnceLock;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 
-use branchline_session_protocol::BlockingReason;
+use branchline_session_protocol::{BlockingReason, StateChange};
 
 use super::sys::{self, config_generic};
 use super::{cursors, lock_summary};
@@ -15,6 +15,16 @@ static PERMANENT_REASON: OnceLock<BlockingReason> = OnceLock::new();
 static HAS_CHANGED_OBJECTS: AtomicBool = AtomicBool::new(false);
 static HAS_TEMPORARY_OBJECTS: AtomicBool = AtomicBool::new(false);
 static HAS_CREATED_SLOT: AtomicBool = AtomicBool::new(false);
+static HAS_COMMITTED_WRITE: AtomicBool = AtomicBool::new(false);
+
+pub fn record_committed_write() {
+    HAS_COMMITTED_WRITE.store(true, Relaxed);
+}
+
+/// `is_unmovable` tells whether the session has had a blocking reason since the last call.
+pub fn take_write(is_unmovable: bool) -> Option<StateChange> {
+    (HAS_COMMITTED_WRITE.swap(false, Relaxed) && is_unmovable).then_some(StateChange::UnmovableWrite)
+}
 
 pub fn install_callback() {
     // SAFETY: a built-in setting lives as long as the process.

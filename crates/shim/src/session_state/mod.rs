@@ -31,6 +31,7 @@ use branchline_session_protocol::{
 };
 use branchline_types::BranchId;
 
+pub use self::blocking::record_committed_write;
 pub use self::channels::{finish_notifications, has_queued_notifications};
 pub use self::cursors::has_shared_snapshot;
 pub use self::hash_table::HashTable;
@@ -130,7 +131,9 @@ fn collect_changes(status: &[u8]) -> Vec<StateChange> {
         parts.push(sequences::read_sequences());
     }
     if status == b"I" {
-        parts.push(StateChange::BlockingReason(blocking::find_reason()));
+        let reason = blocking::find_reason();
+        parts.extend(blocking::take_write(reason.is_some() && reported_state.blocking_reason.is_some()));
+        parts.push(StateChange::BlockingReason(reason));
         parts.extend(warming::read_profile());
         transaction::record_complete_report();
     }
@@ -217,7 +220,7 @@ fn restore_state() {
             StateChange::RouteVersion(version) => crate::admission::adopt_route_version(*version),
             StateChange::BranchDeparture => statements::describe_final_types(),
             StateChange::CacheProfile(profile) => warming::request_warming(profile),
-            StateChange::BlockingReason(_) | StateChange::OpenTransaction(_) => {}
+            StateChange::BlockingReason(_) | StateChange::OpenTransaction(_) | StateChange::UnmovableWrite => {}
         }
     }
 }
