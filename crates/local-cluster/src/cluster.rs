@@ -26,6 +26,7 @@ const ERROR_LOG_LINE_COUNT: usize = 5;
 pub struct NodeStatus {
     pub name: String,
     pub role: Role,
+    pub failure_domain: String,
     pub state: ProcessState,
     /// Null if the node is stopped.
     pub pid: Option<i32>,
@@ -268,6 +269,7 @@ impl LocalCluster {
         NodeStatus {
             name: node.name.clone(),
             role: node.role,
+            failure_domain: self.spec.get_failure_domain(node),
             state,
             pid: process.filter(|_| state != ProcessState::Stopped).map(|process| process.pid),
             data_directory: self.get_data_directory(node),

@@ -45,6 +45,7 @@ pub(crate) fn build_serve_command(
     command.args(["serve", &node.role.to_string(), "--name", &node.name]);
     command.arg("--config").arg(layout.get_config_path()).arg("--data-directory").arg(data_directory);
     command.args(["--control-port", &node.control_port.to_string(), "--data-port", &node.data_port.to_string()]);
+    command.args(["--failure-domain", &spec.get_failure_domain(node)]);
     if let Some((listen_address, advertised_address)) = spec.get_relayed_addresses(node) {
         let is_public = matches!(node.role, Role::Gateway | Role::Controller);
         let host = if is_public { LOOPBACK_HOST } else { &advertised_address };

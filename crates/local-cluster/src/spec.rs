@@ -60,6 +60,8 @@ impl Display for Role {
 #[derive(Clone, Debug, Default)]
 pub struct ClusterOptions {
     pub node_counts: BTreeMap<Role, usize>,
+    /// The nodes of each role are spread over this many failure domains. Only a new cluster can set it.
+    pub failure_domain_count: Option<usize>,
     /// The first of consecutive ports, two for each node.
     pub base_port: Option<u16>,
     pub object_latency: Option<LatencyProfile>,
@@ -94,6 +96,8 @@ pub(crate) struct ClusterSpec {
     format_version: u32,
     pub nodes: Vec<NodeSpec>,
     base_port: Option<u16>,
+    /// Without it, each node is its own failure domain.
+    failure_domain_count: Option<usize>,
     pub object_latency: LatencyProfile,
     pub has_tls: bool,
     pub network: Option<NetworkSpec>,
@@ -115,6 +119,7 @@ impl ClusterSpec {
             format_version: FORMAT_VERSION,
             nodes: Vec::new(),
             base_port: options.base_port,
+            failure_domain_count: options.failure_domain_count,
             has_tls: options.has_tls,
             network: options.has_link_settings().then(NetworkSpec::generate),
             object_latency: LatencyProfile::S3,
@@ -152,6 +157,9 @@ impl ClusterSpec {
             return Err(Error::refused(
                 "the ports of an existing cluster cannot change, because its URIs contain them",
             ));
+        }
+        if options.failure_domain_count.is_some() && options.failure_domain_count != self.failure_domain_count {
+            return Err(Error::refused("the failure domains of an existing cluster cannot change"));
         }
         if options.has_tls && !self.has_tls {
             return Err(Error::refused(
@@ -205,6 +213,11 @@ impl ClusterSpec {
 
     pub fn list_nodes(&self, role: Role) -> impl Iterator<Item = &NodeSpec> {
         self.nodes.iter().filter(move |node| node.role == role)
+    }
+
+    pub fn get_failure_domain(&self, node: &NodeSpec) -> String {
+        let index = self.list_nodes(node.role).take_while(|other| other.name != node.name).count();
+        self.failure_domain_count.map_or_else(|| node.name.clone(), |count| format!("domain-{}", index % count + 1))
     }
 
     fn format_url(&self, port: u16) -> String {

@@ -36,6 +36,7 @@ mod request;
 mod scan;
 mod scheduling;
 mod server;
+mod spread;
 #[cfg(test)]
 mod tests;
 mod writer;

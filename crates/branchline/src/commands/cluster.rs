@@ -62,6 +62,9 @@ pub struct UpArguments {
     /// Number of etcd members; it cannot change later [default: 1]
     #[arg(long, value_name = "COUNT", value_parser = build_count_parser(1))]
     etcd_nodes: Option<usize>,
+    /// Spread each role's nodes over this many failure domains; it cannot change later [default: one for each node]
+    #[arg(long, value_name = "COUNT", value_parser = build_count_parser(1))]
+    failure_domains: Option<usize>,
     /// First of consecutive ports, two for each node [default: free ports]
     #[arg(long, value_name = "PORT", value_parser = clap::value_parser!(u16).range(1..))]
     base_port: Option<u16>,
@@ -120,6 +123,7 @@ impl UpArguments {
         parse_value::<OptionalSections>(settings.clone().into()).add_context(|| "--set")?;
         Ok(ClusterOptions {
             node_counts: node_counts.into_iter().filter_map(|(role, count)| Some((role, count?))).collect(),
+            failure_domain_count: self.failure_domains,
             base_port: self.base_port,
             object_latency: self.object_latency,
             has_tls: self.tls,
@@ -156,9 +160,10 @@ impl ClusterStatus {
     fn format_nodes(&self) -> String {
         let rows = self.nodes.iter().map(|node| {
             let data_directory = node.data_directory.display().to_string();
-            [node.name.clone(), node.state.to_string(), format_optional(node.pid), node.url.clone(), data_directory]
+            let NodeStatus { name, state, pid, url, failure_domain, .. } = node.clone();
+            [name, state.to_string(), format_optional(pid), url, data_directory, failure_domain]
         });
-        format_table(["NAME", "STATE", "PID", "URL", "DATA DIRECTORY"], rows)
+        format_table(["NAME", "STATE", "PID", "URL", "DATA DIRECTORY", "FAILURE DOMAIN"], rows)
     }
 }
 

@@ -32,7 +32,7 @@ impl Metrics {
             unarchived_bytes: register_gauge("unarchived_bytes", "Committed WAL on this server that the archive lacks"),
             degraded_epochs: register_gauge(
                 "degraded_epochs",
-                "Unarchived epochs of this server with fewer than three copies",
+                "Unarchived epochs of this server with fewer than three copies, or in too few failure domains",
             ),
         };
         registry.register("written_bytes", "Bytes written to the journal", metrics.written_bytes.clone());

@@ -1,10 +1,11 @@
 //! Finds the WAL that has fewer copies than it should, and restores the copies of closed epochs.
 
 use std::collections::HashSet;
+use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
-use branchline_metadata::records::Epoch;
+use branchline_metadata::records::{Epoch, EpochReplica};
 use branchline_types::{BranchId, EpochNumber, Error, Result};
 use tokio_util::task::AbortOnDropHandle;
 
@@ -17,8 +18,9 @@ use crate::protocol::messages::ReplicaAddress;
 use crate::{LogClient, run_blocking};
 
 const RETRY_DELAY: Duration = Duration::from_secs(1);
+const SPREAD_INTERVAL: Duration = Duration::from_secs(2);
 
-/// Counts the unarchived epochs that name this server, and that lack its copy or a reachable server.
+/// Counts the unarchived epochs that name this server, and that lack its copy, a reachable server or a failure domain.
 ///
 /// It starts from etcd's records, because a server with an empty disk holds no replica. Only the server itself knows
 /// that its copy is missing, so redundancy is complete when the count is 0 on every log server.
@@ -46,10 +48,11 @@ impl RedundancyMonitor {
 
     pub fn count_degraded_epochs(&mut self, client: &LogClient, store: &Store) -> usize {
         let mut archived_epochs = std::mem::take(&mut self.degraded_epochs);
+        let domains = client.list_log_domains();
         for log in client.get_logs().list_records(&()) {
             let archived_lsn = client.get_archived_cursor(log.branch).get_lsn();
             for epoch in client.iterate_unarchived_epochs(&log) {
-                let is_degraded = is_degraded(client, store, log.branch, epoch);
+                let is_degraded = is_degraded(client, store, log.branch, epoch, &domains);
                 if is_degraded {
                     self.degraded_epochs.insert((log.branch, epoch.number));
                 }
@@ -66,16 +69,38 @@ impl RedundancyMonitor {
     }
 }
 
-fn is_degraded(client: &LogClient, store: &Store, branch: BranchId, epoch: &Epoch) -> bool {
+fn is_degraded(client: &LogClient, store: &Store, branch: BranchId, epoch: &Epoch, domains: &HashSet<String>) -> bool {
     let Some(index) = epoch.replicas.iter().position(|replica| replica.node == client.get_context().name) else {
         return false;
     };
     let nodes = epoch.replicas.iter().filter_map(|replica| client.get_nodes().get_record(&replica.node));
     let end_lsn = epoch.end.map(|end| end.get_lsn());
+    // This creates an absent replica, which the branch's maintainer then completes.
+    let is_complete =
+        store.open_branch(branch).lock_replica(&ReplicaAddress::new(branch, epoch, index)).is_complete(end_lsn);
     // A restarted server refuses the writer of an open epoch, and may have an old disk.
     nodes.filter(|node| node.is_reachable).count() < REPLICA_COUNT
         || (end_lsn.is_none() && epoch.replicas[index].identity != store.get_identity())
-        || !store.open_branch(branch).lock_replica(&ReplicaAddress::new(branch, epoch, index)).is_complete(end_lsn)
+        || !is_complete
+        || client.needs_domain(epoch, domains)
+}
+
+/// Adds this server to the closed epochs that need its failure domain. A log with an open epoch is left to its writer,
+/// which a change of the record would fence.
+pub async fn join_closed_epochs(client: &LogClient, store: &Store) -> Infallible {
+    let replica = EpochReplica { node: client.get_context().name.clone(), identity: store.get_identity() };
+    loop {
+        tokio::time::sleep(SPREAD_INTERVAL).await;
+        for log in client.get_logs().list_records(&()) {
+            if log.get_open_epoch().is_none() && client.iterate_unarchived_epochs(&log).next().is_some() {
+                let mut spread_log = log.value.clone();
+                client.spread_closed_epochs(&mut spread_log, &replica);
+                if let Err(error) = client.replace_log(&log, &spread_log).await {
+                    tracing::debug!(branch = %log.branch, %error, "cannot join a closed epoch");
+                }
+            }
+        }
+    }
 }
 
 /// Copies what this server's replica of the closed `epoch` lacks from the other replicas, unless it is archived first.

@@ -12,7 +12,7 @@ use branchline_metadata::records::{ComputeRecord, ComputeSpec, Epoch, LogRecord,
 use branchline_metadata_backup::{UploadTrigger, back_up_metadata, claim_metadata};
 use branchline_node::{Listeners, NodeContext};
 use branchline_rpc::RpcClient;
-use branchline_types::{BranchId, ComputeId, DatabaseId, ErrorKind, NodeName, Result, Secret, Timestamp};
+use branchline_types::{BranchId, ComputeId, DatabaseId, ErrorKind, Lsn, NodeName, Result, Secret, Timestamp};
 use branchline_wire::Credential;
 use branchline_wire::asynchronous::Connection;
 use object_store::memory::InMemory;
@@ -28,7 +28,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use super::etcd::FaultyStore;
 use super::workload::{Observer, SEGMENT_SIZE, START, TestWriter};
-use crate::protocol::messages::{ReplicaAddress, ReplicaStatus};
+use crate::protocol::messages::{Inventory, ReplicaAddress, ReplicaStatus};
 use crate::request::{ReplicaRequest, Request};
 use crate::{Config, LogClient, LogWriter, run_service};
 
@@ -89,6 +89,7 @@ pub struct Cluster {
     pub context: NodeContext,
     pub client: LogClient,
     config: Config,
+    domain_count: usize,
     /// Servers that start from now on listen on this address.
     pub host: Ipv4Addr,
     /// Counts the traffic of all proxies.
@@ -116,6 +117,11 @@ impl Cluster {
     }
 
     pub async fn start_with(server_count: usize, config: Config) -> Self {
+        Self::start_in_domains(server_count, server_count, config).await
+    }
+
+    /// A server's failure domain is its index modulo `domain_count`.
+    pub async fn start_in_domains(server_count: usize, domain_count: usize, config: Config) -> Self {
         let etcd = Arc::new(FaultyStore::default());
         let objects = Arc::new(ThrottledStore::new(InMemory::new(), ThrottleConfig::default()));
         let directory = TempDir::new().unwrap();
@@ -143,6 +149,7 @@ impl Cluster {
             context,
             client,
             config,
+            domain_count,
             host: Ipv4Addr::LOCALHOST,
             copied_bytes: Arc::default(),
             etcd,
@@ -182,7 +189,7 @@ impl Cluster {
             let target = listeners.data.local_addr().unwrap().to_string();
             let context = NodeContext {
                 name: name.clone(),
-                failure_domain: name.0.clone(),
+                failure_domain: (index % self.domain_count).to_string(),
                 data_address: address.clone(),
                 data_directory: self.get_directory(index),
                 metrics: Arc::default(),
@@ -281,6 +288,14 @@ impl Cluster {
             .await
             .unwrap();
         connection.reader.receive_message::<Result<ReplicaStatus>>().await.unwrap().unwrap()
+    }
+
+    /// Returns the end of the last chunk of `branch` in one server's journal.
+    pub async fn get_stored_end(&self, branch: BranchId, index: usize) -> Lsn {
+        let mut connection = self.connect_to_server(index, &self.context.issue_node_credential()).await;
+        connection.writer.send_message(&(format_server_name(index), Request::ListEpochs(branch))).await.unwrap();
+        let inventory = connection.reader.receive_message::<Result<Inventory>>().await.unwrap().unwrap();
+        inventory.epochs.iter().map(|(_, range)| range.end).max().unwrap_or_default()
     }
 
     pub async fn connect_to_server(&self, index: usize, credential: &Credential) -> Connection {

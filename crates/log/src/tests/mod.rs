@@ -11,5 +11,6 @@ mod recovery;
 mod rollbacks;
 mod send_policy;
 mod simulation;
+mod spread;
 mod workload;
 mod writing;

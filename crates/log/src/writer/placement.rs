@@ -6,6 +6,7 @@ use branchline_metadata::records::{NodeRecord, NodeRole};
 use branchline_types::{BranchId, NodeName};
 
 use crate::protocol::REPLICA_COUNT;
+use crate::spread::count_domains;
 
 /// Orders the log servers for `branch`, best first. `members` can stay in its current epoch.
 ///
@@ -44,13 +45,16 @@ pub fn spread_servers<'a>(ranked: &[&'a NodeRecord], count: usize) -> Vec<&'a No
 pub struct Score {
     healthy_count: usize,
     staying_count: usize,
+    domain_count: usize,
 }
 
 impl Score {
-    pub const BEST: Self = Self { healthy_count: REPLICA_COUNT, staying_count: REPLICA_COUNT };
+    pub const BEST: Self =
+        Self { healthy_count: REPLICA_COUNT, staying_count: REPLICA_COUNT, domain_count: REPLICA_COUNT };
 
     pub fn new(healthy_servers: &[&NodeRecord]) -> Self {
         let staying_count = healthy_servers.iter().filter(|server| !server.is_draining).count();
-        Self { healthy_count: healthy_servers.len(), staying_count }
+        let domain_count = count_domains(healthy_servers.iter().copied());
+        Self { healthy_count: healthy_servers.len(), staying_count, domain_count }
     }
 }

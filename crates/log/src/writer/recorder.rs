@@ -26,6 +26,7 @@ pub struct Recorder {
 impl Recorder {
     /// Adds an epoch to `closed`, which is `self.log` with no epoch open, and starts to replicate to it.
     pub fn propose_epoch(&self, state: &mut State, mut closed: LogRecord, replicas: Vec<EpochReplica>) -> LogRecord {
+        replicas.iter().for_each(|replica| self.client.spread_closed_epochs(&mut closed, replica));
         let number = closed.get_next_number();
         let start = closed.get_next_start();
         let nonce = self.tag.build_nonce(rand::random());

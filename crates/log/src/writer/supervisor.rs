@@ -1,4 +1,4 @@
-//! Keeps a writer on three healthy log servers.
+//! Keeps a writer on three healthy log servers, in as many failure domains as possible.
 
 use std::collections::HashMap;
 use std::sync::Arc;

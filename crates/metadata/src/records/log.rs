@@ -47,7 +47,7 @@ pub struct Epoch {
     /// [`WriterTag`].
     pub nonce: u64,
     pub writer: ComputeId,
-    /// Three, or two if no third log server was reachable. A commit needs two.
+    /// Three, or two if no third log server was reachable. A commit needs two. A closed epoch can gain further ones.
     pub replicas: Vec<EpochReplica>,
     /// The end of the previous epoch, with its commit time raised above the time floor.
     pub start: LogCursor,

@@ -1,0 +1,33 @@
+"""The loss and the return of whole failure domains."""
+
+from reproductions.harness import assert_equal, assert_true, define_case, require_equal, run_query, wait_until
+from reproductions.support.databases import wait_for_query
+from reproductions.support.disasters import erase_nodes_together, kill_nodes_together
+from reproductions.support.nodes import count_degraded_epochs
+
+
+@define_case(timeout_seconds=240)
+def check_logs_regain_their_spread_after_a_domain_returns(context):
+    """Domain 1 has two of the four log servers, and loses their disks.
+
+    Trigger: domain 2 was down before, so the logs had moved to both of those servers. Control: it was not.
+    """
+    cluster = context.start_cluster("--failure-domains", 3, "--log-servers", 4, "--page-servers", 1)
+    statuses = cluster.get_node_statuses()
+    domains = [statuses[name]["failure_domain"] for name in cluster.list_nodes("log-server")]
+    require_equal("failure domains", domains, ["domain-1", "domain-2", "domain-3", "domain-1"])
+    uris = [cluster.create_database(name, "--shards", 1) for name in ("shop", "other")]
+    for uri in uris:
+        run_query(uri, "CREATE TABLE orders (id int)")
+    if context.should_inject_fault:
+        kill_nodes_together(cluster, ["log-server-2"])
+    for uri in uris:
+        run_query(uri, "INSERT INTO orders VALUES (1)")
+    if context.should_inject_fault:
+        cluster.start_node("log-server-2")
+    assert_true(wait_until(lambda: count_degraded_epochs(cluster) == 0, 30), "epochs stay degraded for 30 s")
+    run_query(uris[0], "INSERT INTO orders VALUES (2)")
+    erase_nodes_together(cluster, ["log-server-1", "log-server-4"])
+    for uri, expected_count in zip(uris, (2, 1), strict=True):
+        result = wait_for_query(uri, "UPDATE orders SET id = id", 30)
+        assert_equal("result without domain 1", result, f"UPDATE {expected_count}")
