@@ -49,3 +49,12 @@ names the request that stopped the import; its own retries continue, and any oth
 Between separate machines one TCP stream carried 80–185 MB/s, and a host received about 400 MB/s in all. Several streams
 could therefore gain two to five times there, where 40 TB take 2.5 to 6 days. They need the second option above, and
 several compute agents to go beyond one host's link. Neither is built.
+
+## Repeated attempts
+
+One `database create` on 200 nodes failed with `LSN went from 0/0 to 0/6214F8 during a bulk load`. The agent repeats the import of
+`initdb`'s files on all shards when a route changes or one shard fails, without stopping the earlier attempt. A shard that had committed
+that attempt refused the next, at its start or, with this message, at its end. The cause was found by reading; that run left no log.
+
+Each shard now stores a random `ImportId` with its first state, and acknowledges every attempt with that ID. Comparing LSNs was rejected,
+because two runs of `initdb` end at the same LSN with different files. The test is `overlapping_and_repeated_attempts_of_one_import_all_succeed`.

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use branchline_metadata::records::DatabaseRecord;
-use branchline_page_protocol::import_data_directory;
+use branchline_page_protocol::{ImportId, import_data_directory};
 use branchline_postgres_format::WalDecoder;
 use branchline_runtime::PostgresInstallation;
 use branchline_types::{BranchId, Error, LogPosition, Result};
@@ -45,8 +45,10 @@ pub async fn initialize_branch(
     .await?;
 
     let credential = cluster.context.issue_node_credential();
-    let import =
-        move |routes: &_| import_data_directory(routes, &credential, branch, position.lsn, &directory.get_data_path());
+    let id = ImportId(rand::random());
+    let import = move |routes: &_| {
+        import_data_directory(routes, &credential, branch, position.lsn, id, &directory.get_data_path())
+    };
     cluster.routes.exclude_replicas().call_page_servers(branch.get_database(), import).await?;
     Ok(position)
 }

@@ -13,7 +13,8 @@ use branchline_wire::blocking::Connection;
 use crate::messages::ByteString;
 use crate::slru::parse_slru_path;
 use crate::{
-    ImportItem, MAX_BATCH_PAGES, MAX_PENDING_REQUESTS, MAX_SMALL_FILE_BYTES, Request, ShardRoutes, ShardTarget,
+    ImportId, ImportItem, MAX_BATCH_PAGES, MAX_PENDING_REQUESTS, MAX_SMALL_FILE_BYTES, Request, ShardRoutes,
+    ShardTarget,
 };
 
 /// A reply can wait for the upload of a layer.
@@ -60,13 +61,19 @@ fn is_stored_file(path: &str) -> bool {
 
 impl Importer {
     /// `lsn` is where the branch's log will start. `credential` has the scope of a node.
-    pub fn begin_import(routes: &ShardRoutes, credential: &Credential, branch: BranchId, lsn: Lsn) -> Result<Self> {
+    pub fn begin_import(
+        routes: &ShardRoutes,
+        credential: &Credential,
+        branch: BranchId,
+        lsn: Lsn,
+        id: ImportId,
+    ) -> Result<Self> {
         let mut shards = Vec::new();
         for route in &routes.shards {
             let mut shard =
                 ShardImport { connection: Connection::connect(&route.address, credential)?, pending_count: 0 };
             shard.connection.get_socket().set_read_timeout(Some(REPLY_TIMEOUT))?;
-            shard.send_request(&Request::BeginImport(ShardTarget { branch, range: route.range, lsn }))?;
+            shard.send_request(&Request::BeginImport(ShardTarget { branch, range: route.range, lsn }, id))?;
             shards.push(shard);
         }
         shards.iter_mut().try_for_each(|shard| shard.receive_replies(0))?;
@@ -158,14 +165,17 @@ impl Importer {
 }
 
 /// Imports a cleanly shut down data directory. `lsn` is the end of its shutdown checkpoint record.
+///
+/// Calls with one `id` are idempotent, also if they overlap.
 pub fn import_data_directory(
     routes: &ShardRoutes,
     credential: &Credential,
     branch: BranchId,
     lsn: Lsn,
+    id: ImportId,
     directory: &Path,
 ) -> Result<()> {
-    let mut importer = Importer::begin_import(routes, credential, branch, lsn)?;
+    let mut importer = Importer::begin_import(routes, credential, branch, lsn, id)?;
     importer.add_directory(directory, "")?;
     importer.finish_import()
 }

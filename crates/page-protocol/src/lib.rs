@@ -29,8 +29,8 @@ mod summary;
 pub use connection::PageConnection;
 pub use import::{Importer, import_data_directory};
 pub use messages::{
-    ByteString, INGEST_WAIT_TIMEOUT, ImportItem, MAX_BATCH_PAGES, MAX_PENDING_REQUESTS, READ_TIMEOUT, ReadRequest,
-    Request, ShardTarget,
+    ByteString, INGEST_WAIT_TIMEOUT, ImportId, ImportItem, MAX_BATCH_PAGES, MAX_PENDING_REQUESTS, READ_TIMEOUT,
+    ReadRequest, Request, ShardTarget,
 };
 pub use page_reply::{Page, encode_page_reply};
 pub use routes::{ShardRoute, ShardRoutes};

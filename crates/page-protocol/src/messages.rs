@@ -67,10 +67,14 @@ pub enum Request<'a> {
     /// The reply is a `Result<ShardStartState>` of any length. It ends with the first frame below `MAX_FRAME_BYTES`.
     GetStartState(ShardTarget),
     /// The connection then carries only `AddImportItem` and `FinishImport`. Each reply is a `Result<()>`.
-    BeginImport(ShardTarget),
+    BeginImport(ShardTarget, ImportId),
     #[serde(borrow)]
     AddImportItem(ImportItem<'a>),
     FinishImport,
     /// The reply is a `Result<()>`. It needs no work, so its latency is that of the network.
     Ping,
 }
+
+/// A random number that all attempts to import the same files share. A shard that has stored one acknowledges the others.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ImportId(pub u64);

@@ -4,7 +4,7 @@
 //! |---|---|---|
 //! | 1 | Relation page | The one that its stripe hashes to |
 //! | 2 | SLRU page | The first |
-//! | 3 | The `Relations` and `DatabaseCommands` documents | Each has its own |
+//! | 3 | The `Relations` and `DatabaseCommands` documents, and the `ImportId` | Each has its own |
 //! | 4 | The `Transactions`, `Files` and `Subtransactions` documents | The first |
 //! | 5 | The index of `history` | The first |
 
@@ -26,6 +26,7 @@ const fn get_document_key(kind: KeyKind, index: u32) -> Key {
 
 pub const RELATIONS_KEY: Key = get_document_key(SHARD_DOCUMENT_KIND, 0);
 pub const DATABASE_COMMANDS_KEY: Key = get_document_key(SHARD_DOCUMENT_KIND, 1);
+pub const IMPORT_ID_KEY: Key = get_document_key(SHARD_DOCUMENT_KIND, 2);
 pub const TRANSACTIONS_KEY: Key = get_document_key(CLUSTER_DOCUMENT_KIND, 0);
 pub const FILES_KEY: Key = get_document_key(CLUSTER_DOCUMENT_KIND, 1);
 pub const SUBTRANSACTIONS_KEY: Key = get_document_key(CLUSTER_DOCUMENT_KIND, 2);

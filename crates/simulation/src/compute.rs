@@ -9,7 +9,7 @@ use branchline_log::{GetWriterCommit, LogClient, LogWriter, WriterObserver};
 use branchline_metadata::records::{ComputeRecord, ComputeState, ComputeStatusRecord};
 use branchline_metadata::{TableCache, Transaction};
 use branchline_node::{Listeners, NodeContext};
-use branchline_page_protocol::Importer;
+use branchline_page_protocol::{ImportId, Importer};
 use branchline_postgres_format::{CONTROL_FILE_PATH, WalEncoder};
 use branchline_rpc::RpcRouter;
 use branchline_rpc::calls::agent::{InitializeBranch, StopIdleCompute, WriteTimeBarrier};
@@ -91,7 +91,7 @@ impl Agent {
         let routes = load_routes(&self.context.metadata, branch.get_database()).await?;
         let credential = self.context.issue_node_credential();
         let import = move || {
-            let mut importer = Importer::begin_import(&routes, &credential, branch, wal::FIRST_LSN)?;
+            let mut importer = Importer::begin_import(&routes, &credential, branch, wal::FIRST_LSN, ImportId(0))?;
             importer.add_file(CONTROL_FILE_PATH, &wal::encode_control_file()[..])?;
             importer.add_file(wal::RELATION_PATH, &wal::encode_relation_file()[..])?;
             importer.finish_import()

@@ -5,7 +5,7 @@ use std::io::Read;
 use std::time::Instant;
 
 use branchline_metadata::records::{FollowState, ImportState};
-use branchline_page_protocol::{Importer, TIMELINE_HISTORY_PATH};
+use branchline_page_protocol::{ImportId, Importer, TIMELINE_HISTORY_PATH};
 use branchline_postgres_format::{CONTROL_FILE_PATH, ControlFile, RelationPath, SegmentSize, WalDecoder};
 use branchline_types::{Error, Fork, LogPosition, Lsn, PAGE_SIZE, Result};
 use bytes::{Buf, Bytes};
@@ -50,7 +50,8 @@ pub async fn copy_base_backup(
     let start_lsn = if segment_size.skip_page_header(page_lsn) == redo_lsn { page_lsn } else { redo_lsn };
     let credential = import.cluster.context.issue_node_credential();
     let branch = import.branch;
-    let begin_import = move |routes: &_| Importer::begin_import(routes, &credential, branch, start_lsn);
+    let begin_import =
+        move |routes: &_| Importer::begin_import(routes, &credential, branch, start_lsn, ImportId(rand::random()));
     let importer =
         import.cluster.routes.exclude_replicas().call_page_servers(branch.get_database(), begin_import).await?;
 

@@ -2,12 +2,12 @@
 
 use std::collections::BTreeMap;
 
-use branchline_page_protocol::{FileChange, ImportItem, SLRU_SEGMENT_PAGES, get_slru_key};
+use branchline_page_protocol::{FileChange, ImportId, ImportItem, SLRU_SEGMENT_PAGES, get_slru_key};
 use branchline_page_store::{Branch, BulkLoad, BulkWriter};
 use branchline_postgres_format::{CheckPoint, FIRST_NORMAL_XID, Page, Prepare, Slru, Xid};
 use branchline_types::{Error, Key, Lsn, PAGE_SIZE, Result, ResultExt, ShardFilter};
 
-use crate::keys::is_key_in_shard;
+use crate::keys::{IMPORT_ID_KEY, is_key_in_shard};
 use crate::state::document::Document;
 use crate::state::files::{Files, FilesChange};
 use crate::state::relations::{RelationChange, Relations};
@@ -26,6 +26,12 @@ pub struct ShardImport {
     /// They show which XIDs are running, but only the control file, which may come last, says which of them to read.
     /// PostgreSQL keeps at most 512 MB of them.
     status_pages: BTreeMap<u32, Box<Page>>,
+}
+
+/// Tells whether an attempt of the import `id` has stored the branch's first state, which may not be published yet.
+pub async fn is_imported(branch: &Branch, id: ImportId) -> Result<bool> {
+    let value = branch.read_value(&IMPORT_ID_KEY, branch.get_last_lsn()).await?;
+    Ok(value.is_some_and(|value| value.bytes == id.0.to_le_bytes()))
 }
 
 impl ShardImport {
@@ -122,7 +128,8 @@ impl ShardImport {
     }
 
     /// Returns once the manifest is published.
-    pub async fn finish_import(mut self) -> Result<()> {
+    pub async fn finish_import(mut self, id: ImportId) -> Result<()> {
+        self.writer.put_image(IMPORT_ID_KEY, &id.0.to_le_bytes()).await?;
         self.relations.encode_snapshot().add_to_load(&mut self.writer).await?;
         if self.filter.is_first_shard() {
             let transactions = self.build_transactions()?;

@@ -14,7 +14,7 @@ use std::net::TcpStream;
 use std::sync::Arc;
 use std::time::Duration;
 
-use branchline_page_protocol::{Request, ShardTarget};
+use branchline_page_protocol::{ImportId, Request, ShardTarget};
 use branchline_types::{Error, Result};
 use branchline_wire::Scope;
 use branchline_wire::blocking::{Connection, FrameReader};
@@ -27,7 +27,7 @@ use self::page_read::{PageBatch, check_request, read_pages};
 use self::reply_queue::ReplyQueue;
 pub use self::threads::ConnectionThreads;
 use crate::attachment::Attachments;
-use crate::ingest::import::ShardImport;
+use crate::ingest::import::{ShardImport, is_imported};
 
 const MAX_CONNECTIONS: usize = 16_384;
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
@@ -119,9 +119,9 @@ impl DataConnection {
                 };
                 replies.defer_reply(state, |state, frame| encode_message(frame, &Ok::<_, Error>(state)));
             }
-            Request::BeginImport(target) => {
+            Request::BeginImport(target, id) => {
                 self.socket.set_read_timeout(None)?;
-                let result = serve_import(attachments, scope, target, reader, replies);
+                let result = serve_import(attachments, scope, target, id, reader, replies);
                 replies.send_frame(|frame| encode_message(frame, &result))?;
                 // Closing a socket with unread requests would reset it, and the client would lose the error.
                 result.inspect_err(|_| while reader.receive_frame().is_ok() {})?;
@@ -144,6 +144,7 @@ fn serve_import(
     attachments: &Attachments,
     scope: Scope,
     target: ShardTarget,
+    id: ImportId,
     reader: &mut FrameReader,
     replies: &mut ReplyQueue,
 ) -> Result<()> {
@@ -154,12 +155,29 @@ fn serve_import(
     let shard = runtime
         .block_on(attachments.find_shard(target.branch.get_database(), |shard| shard.filter.range == target.range))?;
     let branch = runtime.block_on(shard.open_branch(target.branch))?;
-    let mut import = ShardImport::begin_import(&branch.store, shard.filter, target.lsn)?;
+    // The client repeats an import on all shards when one fails or moves, and the earlier attempt can commit at any time.
+    let accept_repetition = |error| match runtime.block_on(shard.run_while_attached(is_imported(&branch.store, id)))? {
+        true => Ok(()),
+        false => Err(error),
+    };
+    let mut import = match ShardImport::begin_import(&branch.store, shard.filter, target.lsn) {
+        Ok(import) => Some(import),
+        Err(error) => accept_repetition(error).map(|()| None)?,
+    };
     loop {
         replies.send_frame(|frame| encode_message(frame, &Ok::<_, Error>(())))?;
         match reader.receive_message()? {
-            Request::AddImportItem(item) => runtime.block_on(shard.run_while_attached(import.add_item(item)))?,
-            Request::FinishImport => return runtime.block_on(shard.run_while_attached(import.finish_import())),
+            Request::AddImportItem(item) => {
+                if let Some(import) = &mut import {
+                    runtime.block_on(shard.run_while_attached(import.add_item(item))).or_else(accept_repetition)?;
+                }
+            }
+            Request::FinishImport => {
+                if let Some(import) = import {
+                    runtime.block_on(shard.run_while_attached(import.finish_import(id))).or_else(accept_repetition)?;
+                }
+                return runtime.block_on(shard.run_while_attached(branch.store.flush_changes()));
+            }
             _ => return Err(Error::invalid_input("an import is in progress on this connection")),
         }
     }

@@ -1,12 +1,12 @@
 //! The read protocol, with hand-made WAL.
 
-use branchline_page_protocol::{PageConnection, ReadRequest, import_data_directory};
+use branchline_page_protocol::{ImportId, PageConnection, ReadRequest, import_data_directory};
 use branchline_postgres_format::{Page, RecordBuilder, ResourceManager, WalEncoder};
 use branchline_rpc::calls::page_server::GetIngestStatus;
 use branchline_types::*;
 
 use crate::harness::{ROOT, Storage, Writer, wait_until};
-use crate::server::{import_postgres, initialize_postgres};
+use crate::server::{import_postgres, initialize_postgres, try_import};
 
 const TABLE: RelationFork =
     RelationFork { relation: RelationId { tablespace: 1663, database: 5, number: 90_000 }, fork: Fork::Main };
@@ -128,14 +128,37 @@ fn import_needs_a_node_credential_an_empty_branch_and_a_control_file() {
     let storage = Storage::start(1);
     let empty_directory = tempfile::tempdir().unwrap();
     let import = |credential| {
-        import_data_directory(&storage.get_routes(), &credential, ROOT, Lsn(1 << 30), empty_directory.path())
-            .unwrap_err()
-            .kind
+        import_data_directory(
+            &storage.get_routes(),
+            &credential,
+            ROOT,
+            Lsn(1 << 30),
+            ImportId(2),
+            empty_directory.path(),
+        )
+        .unwrap_err()
+        .kind
     };
     assert_eq!(import(storage.issue_credential(ROOT)), ErrorKind::Unauthorized);
     assert_eq!(import(storage.context.issue_node_credential()), ErrorKind::InvalidInput);
     import_postgres(&storage, &initialize_postgres());
     assert_eq!(import(storage.context.issue_node_credential()), ErrorKind::Refused);
+}
+
+#[test]
+fn overlapping_and_repeated_attempts_of_one_import_all_succeed() {
+    let storage = Storage::start(2);
+    let postgres = initialize_postgres();
+    let position = std::thread::scope(|scope| {
+        let attempts = [(); 3].map(|()| scope.spawn(|| try_import(&storage, &postgres, ImportId(1))));
+        attempts.map(|attempt| attempt.join().unwrap().unwrap())[0]
+    });
+    storage.update_shard_map(|map| map.shards.iter_mut().for_each(|shard| shard.assign_to("pages-0".into())));
+    assert_eq!(
+        wait_until("the new owner acknowledges", || try_import(&storage, &postgres, ImportId(1)).ok()),
+        position
+    );
+    assert_eq!(try_import(&storage, &postgres, ImportId(2)).unwrap_err().kind, ErrorKind::Refused);
 }
 
 #[test]

@@ -4,7 +4,9 @@ use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 
-use branchline_page_protocol::{SLRU_SEGMENT_PAGES, SlruSegment, StartState, get_slru_key, import_data_directory};
+use branchline_page_protocol::{
+    ImportId, SLRU_SEGMENT_PAGES, SlruSegment, StartState, get_slru_key, import_data_directory,
+};
 use branchline_postgres_format::*;
 use branchline_runtime::{StockServer, install_postgres};
 use branchline_types::*;
@@ -57,6 +59,12 @@ fn read_wal(postgres: &StockServer, timeline: u32, start_lsn: Lsn, end_lsn: Lsn)
 
 /// Imports a stopped server as the root branch.
 pub fn import_postgres(storage: &Storage, postgres: &StockServer) -> LogPosition {
+    let position = try_import(storage, postgres, ImportId(1)).unwrap();
+    storage.create_log(ROOT, position);
+    position
+}
+
+pub fn try_import(storage: &Storage, postgres: &StockServer, id: ImportId) -> Result<LogPosition> {
     let directory = postgres.get_data_directory();
     let control = ControlFile::parse(&fs::read(directory.join(CONTROL_FILE_PATH)).unwrap()).unwrap();
     let mut decoder = WalDecoder::new(control.checkpoint_lsn, control.segment_size);
@@ -64,9 +72,7 @@ pub fn import_postgres(storage: &Storage, postgres: &StockServer) -> LogPosition
     decoder.decode_record(&mut &wal[..]).unwrap().unwrap();
     let position = decoder.get_position();
     let credential = storage.context.issue_node_credential();
-    import_data_directory(&storage.get_routes(), &credential, ROOT, position.lsn, &directory).unwrap();
-    storage.create_log(ROOT, position);
-    position
+    import_data_directory(&storage.get_routes(), &credential, ROOT, position.lsn, id, &directory).map(|()| position)
 }
 
 fn create_file(directory: &Path, path: &str) -> File {
