@@ -10,6 +10,7 @@ mod health;
 mod metadata_monitor;
 mod metadata_relay;
 mod name_claim;
+mod object_check;
 mod path_probe;
 mod protocol_check;
 mod sampled_metric;
@@ -31,6 +32,7 @@ pub use control_listener::start_listening;
 pub use health::{LINK_TIMEOUT, NodeHealth, ProbeObjectStore, get_memory_bytes, probe_object_store};
 pub use metadata_relay::add_metadata_relay;
 pub use name_claim::{NameClaim, check_not_replaced};
+pub use object_check::HasObject;
 use object_store::ObjectStore;
 use parking_lot::Mutex;
 pub use path_probe::probe_path;
@@ -103,6 +105,7 @@ impl NodeContext {
                     protocol_version: NODE_PROTOCOL_VERSION,
                 })
             })
+            .add_handler(|node, call| async move { object_check::has_object(&*node.objects, call).await })
             .add_handler(|node, ProbeObjectStore { timeout }| async move {
                 Ok(health::probe_object_store(&*node.objects, &node.name, true, timeout).await.is_ok())
             });

@@ -17,7 +17,7 @@ use parking_lot::Mutex;
 
 use crate::marker::Marker;
 
-/// Runs after each stored object. Its error becomes the upload's, so the caller does not refer to the object.
+/// Runs before each upload, which its error prevents.
 #[async_trait]
 pub trait UploadCheck: Send + Sync {
     async fn check_upload(&self, path: &Path) -> branchline_types::Result<()>;
@@ -99,11 +99,11 @@ impl Display for VerifiedStore {
 #[async_trait]
 impl ObjectStore for VerifiedStore {
     async fn put_opts(&self, location: &Path, payload: PutPayload, options: PutOptions) -> Result<PutResult> {
-        let result = self.get_verified_store().await?.put_opts(location, payload, options).await?;
+        let store = self.get_verified_store().await?;
         if let Some(check) = self.upload_check.get() {
             check.check_upload(location).await.map_err(convert_error)?;
         }
-        Ok(result)
+        store.put_opts(location, payload, options).await
     }
 
     async fn put_multipart_opts(

@@ -150,9 +150,6 @@ impl<C: clap::Args> ServeArguments<C> {
             is_controller: role == NodeRole::Controller,
         };
         let membership = storage.join_cluster(&etcd_guard).await?;
-        if matches!(role, NodeRole::LogServer | NodeRole::PageServer) {
-            membership.enable_upload_check();
-        }
         let listeners = Listeners {
             control: bind_listener((listen_address, control_port).into())?,
             data: bind_listener((listen_address, node.data_port.unwrap_or(default_data_port)).into())?,
@@ -173,6 +170,9 @@ impl<C: clap::Args> ServeArguments<C> {
             health,
         };
         context.check_no_successor().await?;
+        if matches!(role, NodeRole::LogServer | NodeRole::PageServer) {
+            identity::start_upload_check(&membership.bucket, context.clone());
+        }
         if role == NodeRole::LogServer {
             enrollment::enroll_log_server(&context).await?;
         }

@@ -61,7 +61,7 @@ impl Display for BucketLocationRecord {
     }
 }
 
-/// The first object of a database that a process has stored. Each log server and page server overwrites it once.
+/// The object with which a process has verified its bucket. Each log server and page server overwrites it once.
 ///
 /// A copy of the bucket that has neither this object nor a later metadata backup predates that process's uploads.
 #[derive(Clone, Debug, Serialize, Deserialize)]

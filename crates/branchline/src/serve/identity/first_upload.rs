@@ -1,106 +1,136 @@
-//! Checks the bucket again before etcd can refer to the first layer or WAL that a process has stored.
+//! Keeps a process from storing layers or WAL until a controller has found one of its objects.
 //!
-//! A starting node trusts the recorded location. But a controller may be about to move the cluster to a copy, and this
-//! host may reach a copy at the recorded address.
+//! This host may reach a copy of the bucket at the recorded address, or a controller may be about to move the cluster.
+//! Journals are trimmed only for objects that etcd names, and so only for uploads to a verified bucket.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use async_trait::async_trait;
 use branchline_metadata::Transaction;
-use branchline_metadata::records::{BucketLocationRecord, ClusterRecord, FirstUploadRecord};
-use branchline_objects::UploadCheck;
+use branchline_metadata::records::{BucketLocationRecord, ClusterRecord, FirstUploadRecord, NodeRecord, NodeRole};
+use branchline_node::{HasObject, NodeContext};
+use branchline_objects::{ClusterBucket, UploadCheck};
 use branchline_types::{Error, Result};
-use object_store::ObjectStore;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
 use object_store::path::Path;
-use parking_lot::Mutex;
-use tokio::time::timeout;
+use object_store::{ObjectStoreExt, PutPayload};
+use tokio::sync::watch;
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
-use super::location::{BACKUP_TIMEOUT, LocationCheck};
-
-const CHECK_TIMEOUT: Duration = BACKUP_TIMEOUT.saturating_mul(2);
 const DATABASES_PREFIX: &str = "databases/";
+const CHALLENGE_PREFIX: &str = "bucket-checks/";
+const RETRY_DELAY: Duration = Duration::from_millis(500);
+const REPLY_TIMEOUT: Duration = Duration::from_secs(15);
+/// After one controller has found the object, the others have this long to disagree.
+const REPLY_GRACE_PERIOD: Duration = Duration::from_secs(1);
+/// An upload waits this long for a verification that has no result yet.
+const UPLOAD_WAIT_TIMEOUT: Duration = Duration::from_secs(3);
 
-#[derive(Clone)]
+#[derive(Clone, PartialEq)]
 enum CheckState {
-    Pending,
-    /// Every upload repeats the check. The failed write probes report the node's fault.
+    Pending(Error),
+    /// The write probes fail too, which reports the node's fault.
     Refused(Error),
-    /// etcd has this process's `FirstUploadRecord`. The state is final.
-    Recorded,
+    /// The state is final.
+    Verified,
 }
 
-pub struct FirstUploadCheck {
-    location_check: LocationCheck,
-    cluster: ClusterRecord,
-    unverified_store: Arc<dyn ObjectStore>,
-    state: Mutex<CheckState>,
+struct FirstUploadCheck(watch::Receiver<CheckState>);
+
+/// For the nodes whose objects replace the journals' WAL. `context.objects` is the store of `bucket`.
+pub fn start_upload_check(bucket: &ClusterBucket, context: NodeContext) {
+    let (state, receiver) =
+        watch::channel(CheckState::Pending(Error::unavailable("the object store has not answered")));
+    bucket.set_upload_check(Arc::new(FirstUploadCheck(receiver)));
+    tokio::spawn(async move {
+        let path = format!("{CHALLENGE_PREFIX}{:032x}", rand::random::<u128>());
+        while *state.borrow() != CheckState::Verified {
+            let next_state = run_check(&context, &path).await.unwrap_or_else(CheckState::Pending);
+            let is_refused = matches!(*state.borrow(), CheckState::Refused(_));
+            if let CheckState::Refused(error) = &next_state
+                && !is_refused
+            {
+                tracing::error!(%error, "this node stores nothing in its bucket");
+            }
+            if !(is_refused && matches!(next_state, CheckState::Pending(_))) {
+                state.send_replace(next_state);
+            }
+            sleep(RETRY_DELAY).await;
+        }
+    });
 }
 
-impl FirstUploadCheck {
-    pub fn new(location_check: LocationCheck, cluster: ClusterRecord, unverified_store: Arc<dyn ObjectStore>) -> Self {
-        Self { location_check, cluster, unverified_store, state: Mutex::new(CheckState::Pending) }
+/// One controller that lacks `path` suffices for a refusal, because either side can be the one with the copy.
+async fn ask_controllers(context: &NodeContext, path: &str) -> Result<CheckState> {
+    let nodes = context.metadata.list_known_records::<NodeRecord>(&()).await?;
+    let request = &HasObject { path: path.to_owned() };
+    let mut calls = FuturesUnordered::new();
+    for node in nodes.into_iter().filter(|node| node.role == NodeRole::Controller) {
+        calls.push(async move { (context.rpc.send_call(&node.control_address, request, REPLY_TIMEOUT).await, node) });
     }
-
-    async fn find_refusal(&self, recorded: Option<&BucketLocationRecord>) -> Result<Option<Error>> {
-        let Self { location_check, cluster, unverified_store, state } = self;
-        if let Some(recorded) = recorded.filter(|recorded| **recorded != location_check.location) {
-            return location_check.find_refusal(recorded, unverified_store, cluster).await;
-        }
-        // Only a new backup is evidence, because the earlier ones can have been lost.
-        let has_evidence = location_check.request_backup().await || matches!(*state.lock(), CheckState::Refused(_));
-        if !has_evidence || location_check.has_confirmed_backup(unverified_store, cluster).await? {
-            return Ok(None);
-        }
-        Ok(Some(Error::unavailable(format!(
-            "{} lacks the latest metadata backup, so this host or a controller's reaches a copy at that address",
-            location_check.location
-        ))))
-    }
-
-    async fn run_check(&self, path: &Path) -> Result<CheckState> {
-        let metadata = &self.location_check.metadata;
-        loop {
-            let recorded = metadata.get_record::<BucketLocationRecord>(&()).await?;
-            if let Some(refusal) = self.find_refusal(recorded.as_deref()).await? {
-                return Ok(CheckState::Refused(refusal));
+    let mut result = Err(Error::unavailable("no controller that reaches the object store has answered"));
+    let mut deadline = Instant::now() + REPLY_TIMEOUT;
+    while let Ok(Some((reply, node))) = timeout_at(deadline, calls.next()).await {
+        match reply {
+            Ok(true) => (result, deadline) = (Ok(CheckState::Verified), Instant::now() + REPLY_GRACE_PERIOD),
+            Ok(false) => {
+                return Ok(CheckState::Refused(Error::unavailable(format!(
+                    "{} does not find the object {path} of {}, so one of them reaches a copy of the bucket",
+                    node.name, context.name
+                ))));
             }
-            if !is_database_object(path) {
-                return Ok(CheckState::Pending);
-            }
-            // A move has the converse condition, so either it sees this record or this check sees the move.
-            let upload = FirstUploadRecord { path: path.to_string(), restore_count: self.cluster.restore_count };
-            let transaction = Transaction::new().require_current(&(), recorded.as_ref()).put_record(&upload);
-            if metadata.commit_transaction(transaction).await?.is_some() {
-                return Ok(CheckState::Recorded);
-            }
+            Err(_) => {}
         }
     }
+    result
 }
 
-fn is_database_object(path: &Path) -> bool {
-    path.as_ref().starts_with(DATABASES_PREFIX)
+async fn run_check(context: &NodeContext, path: &str) -> Result<CheckState> {
+    let NodeContext { metadata, objects, .. } = context;
+    let location = metadata.get_record::<BucketLocationRecord>(&()).await?;
+    objects.put(&path.into(), PutPayload::new()).await.map_err(Error::unavailable)?;
+    let state = ask_controllers(context, path).await?;
+    while state == CheckState::Verified {
+        let (current_location, cluster, previous) = tokio::try_join!(
+            metadata.get_record::<BucketLocationRecord>(&()),
+            metadata.get_required::<ClusterRecord>(&()),
+            metadata.get_record::<FirstUploadRecord>(&()),
+        )?;
+        if current_location.as_deref() != location.as_deref() {
+            return Err(Error::unavailable("a controller has recorded another location of the bucket"));
+        }
+        // A move has the converse condition, so either it sees this record or this check sees the move.
+        let transaction = Transaction::new()
+            .require_current(&(), current_location.as_ref())
+            .require_current(&(), previous.as_ref())
+            .put_record(&FirstUploadRecord { path: path.to_owned(), restore_count: cluster.restore_count });
+        if metadata.commit_transaction(transaction).await?.is_some() {
+            if let Some(previous) = previous.filter(|old| old.path.starts_with(CHALLENGE_PREFIX) && old.path != path) {
+                let objects = objects.clone();
+                tokio::spawn(async move { objects.delete(&previous.path.as_str().into()).await });
+            }
+            break;
+        }
+    }
+    Ok(state)
 }
 
 #[async_trait]
 impl UploadCheck for FirstUploadCheck {
     async fn check_upload(&self, path: &Path) -> Result<()> {
-        match *self.state.lock() {
-            CheckState::Recorded => return Ok(()),
-            CheckState::Pending if !is_database_object(path) => return Ok(()),
-            CheckState::Pending | CheckState::Refused(_) => {}
+        let mut state = self.0.clone();
+        let is_database_object = path.as_ref().starts_with(DATABASES_PREFIX);
+        if is_database_object {
+            timeout(UPLOAD_WAIT_TIMEOUT, state.wait_for(|state| !matches!(state, CheckState::Pending(_)))).await.ok();
         }
-        let result = timeout(CHECK_TIMEOUT, self.run_check(path)).await.map_err(Error::unavailable).flatten();
-        let mut state = self.state.lock();
-        match result {
-            _ if matches!(*state, CheckState::Recorded) => {}
-            Ok(next_state) => *state = next_state,
-            // Uploads must not depend on etcd, so the previous state applies, and the next upload repeats the check.
-            Err(error) => tracing::warn!(%error, %path, "cannot verify the bucket after an upload"),
-        }
-        match &*state {
-            CheckState::Refused(refusal) => Err(refusal.clone()),
-            CheckState::Pending | CheckState::Recorded => Ok(()),
+        match state.borrow().clone() {
+            CheckState::Pending(error) if is_database_object => {
+                Err(error.add_context("the bucket is not verified yet"))
+            }
+            CheckState::Refused(error) if !path.as_ref().starts_with(CHALLENGE_PREFIX) => Err(error),
+            _ => Ok(()),
         }
     }
 }

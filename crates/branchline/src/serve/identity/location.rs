@@ -13,7 +13,7 @@ use object_store::{ObjectStore, ObjectStoreExt};
 use tokio::time::timeout;
 
 /// No node may be running that could answer.
-pub const BACKUP_TIMEOUT: Duration = Duration::from_secs(2);
+const BACKUP_TIMEOUT: Duration = Duration::from_secs(2);
 const REFUSAL_HINT: &str =
     "correct the [object_store] section or, to move the cluster, stop all nodes and copy all objects";
 
@@ -74,7 +74,7 @@ impl LocationCheck {
     }
 
     /// Returns whether a node has confirmed a new backup, which no earlier copy of the bucket has.
-    pub async fn request_backup(&self) -> bool {
+    async fn request_backup(&self) -> bool {
         timeout(BACKUP_TIMEOUT, self.metadata.wait_for_backup()).await == Ok(Ok(()))
     }
 
@@ -96,7 +96,7 @@ impl LocationCheck {
         ))))
     }
 
-    pub async fn has_confirmed_backup(&self, objects: &dyn ObjectStore, cluster: &ClusterRecord) -> Result<bool> {
+    async fn has_confirmed_backup(&self, objects: &dyn ObjectStore, cluster: &ClusterRecord) -> Result<bool> {
         let Some(confirmation) = self.metadata.get_record::<BackupConfirmationRecord>(&()).await? else {
             return Ok(true);
         };

@@ -24,10 +24,10 @@ use branchline_metadata_backup::find_latest_sequence;
 use branchline_objects::{Bucket, ClusterBucket};
 use branchline_types::{ClusterId, Error, Result};
 pub use directory::DataDirectory;
+pub use first_upload::start_upload_check;
 use object_store::ObjectStore;
 use tokio::time::{sleep, timeout};
 
-use self::first_upload::FirstUploadCheck;
 use self::location::LocationCheck;
 
 const RETRY_INTERVAL: Duration = Duration::from_millis(250);
@@ -65,12 +65,6 @@ fn build_rollback_error(evidence: String) -> Error {
 }
 
 impl Membership {
-    /// For the nodes whose objects replace the journals' WAL.
-    pub fn enable_upload_check(&self) {
-        let check = FirstUploadCheck::new(self.location_check.clone(), self.cluster, self.unverified_store.clone());
-        self.bucket.set_upload_check(Arc::new(check));
-    }
-
     /// Verifies the markers, and reads `backup_revision` if it is unknown.
     async fn check_bucket(&mut self) -> Result<()> {
         self.bucket.verify_markers().await?;
