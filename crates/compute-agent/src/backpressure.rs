@@ -24,17 +24,27 @@ struct LagPolicy {
     /// Limiting starts at half of it.
     target_lag_bytes: u64,
     min_bytes_per_second: u64,
+    /// The limit while the consumer makes no progress at all.
+    stalled_bytes_per_second: u64,
     /// A shard that has just moved makes no progress at first, and the archive grows by whole objects. A shorter
     /// measurement would impose the floor.
     rate_window: Duration,
 }
 
 /// The target is one to two seconds of ingest.
-const INGEST_POLICY: LagPolicy =
-    LagPolicy { target_lag_bytes: 256 << 20, min_bytes_per_second: 4 << 20, rate_window: Duration::from_secs(1) };
-/// The floor is above the rate of transactional traffic, which an outage of the object store must not slow.
-const ARCHIVE_POLICY: LagPolicy =
-    LagPolicy { target_lag_bytes: 2 << 30, min_bytes_per_second: 32 << 20, rate_window: Duration::from_secs(5) };
+const INGEST_POLICY: LagPolicy = LagPolicy {
+    target_lag_bytes: 256 << 20,
+    min_bytes_per_second: 4 << 20,
+    stalled_bytes_per_second: 4 << 20,
+    rate_window: Duration::from_secs(1),
+};
+/// An outage of the object store must not slow transactional traffic, which is 78 MB/s at 50,000 transactions per second.
+const ARCHIVE_POLICY: LagPolicy = LagPolicy {
+    target_lag_bytes: 2 << 30,
+    min_bytes_per_second: 32 << 20,
+    stalled_bytes_per_second: 96 << 20,
+    rate_window: Duration::from_secs(5),
+};
 /// At any lag, a writer may use this fraction of a consumer's rate. The rest reduces the lag.
 const MIN_RATE_FRACTION: f64 = 0.5;
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
@@ -64,6 +74,9 @@ impl ProgressHistory {
         let (start_time, start_lsn) = self.0[0];
         let lag_bytes = committed_lsn.0.saturating_sub(consumed_lsn.0);
         (time - start_time >= policy.rate_window && lag_bytes > policy.target_lag_bytes / 2).then(|| {
+            if consumed_lsn == start_lsn {
+                return policy.stalled_bytes_per_second;
+            }
             let rate = (consumed_lsn - start_lsn) as f64 / (time - start_time).as_secs_f64();
             let fraction = (policy.target_lag_bytes as f64 / lag_bytes as f64).max(MIN_RATE_FRACTION);
             ((rate * fraction) as u64).max(policy.min_bytes_per_second)
@@ -203,6 +216,8 @@ mod tests {
         simulation.run_for(300, 500, 100);
         assert!(simulation.committed_lsn - simulation.ingested_lsn <= ARCHIVE_POLICY.target_lag_bytes + 64 * MEGABYTE);
         assert_eq!(simulation.run_for(600, 16, 0), 16);
+        assert_eq!(simulation.run_for(600, 78, 0), 78);
+        assert_eq!(simulation.run_for(60, 500, 0), ARCHIVE_POLICY.stalled_bytes_per_second / MEGABYTE);
     }
 
     #[test]

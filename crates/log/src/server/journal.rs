@@ -12,6 +12,7 @@ use std::time::{Duration, Instant};
 use branchline_types::{Error, Result, ResultExt};
 use parking_lot::{Condvar, Mutex, MutexGuard};
 
+use super::capacity::{compute_default_limit, measure_file_system};
 use super::metrics::Metrics;
 use super::segment::{Entry, Location, SEGMENT_BYTES, SEGMENT_HEADER_BYTES, Segment, describe_chunk, sync_directory};
 use crate::protocol::messages::{Chunk, EpochKey};
@@ -82,9 +83,10 @@ pub fn load_disk_identity(directory: &Path) -> Result<u64> {
 }
 
 impl Journal {
-    pub fn open(directory: PathBuf, max_bytes: u64, metrics: Arc<Metrics>) -> Result<Self> {
-        metrics.max_journal_bytes.set(i64::try_from(max_bytes).unwrap_or(i64::MAX));
+    pub fn open(directory: PathBuf, max_bytes: Option<u64>, metrics: Arc<Metrics>) -> Result<Self> {
         fs::create_dir_all(&directory)?;
+        let max_bytes = max_bytes.map_or_else(|| compute_default_limit(&directory), Ok)?;
+        metrics.max_journal_bytes.set(i64::try_from(max_bytes).unwrap_or(i64::MAX));
         let lock = File::open(&directory)?;
         lock.try_lock().map_err(|error| Error::refused(format!("another log server may be using it: {error}")))?;
         Ok(Self {
@@ -100,6 +102,16 @@ impl Journal {
 
     pub fn get_disk_identity(&self) -> u64 {
         self.disk_identity
+    }
+
+    pub fn get_max_bytes(&self) -> u64 {
+        SEGMENT_BYTES.saturating_mul(self.max_segment_count as u64)
+    }
+
+    /// Returns how much the journal can grow within its limit and its disk. It blocks on the disk.
+    pub fn measure_free_bytes(&self) -> Result<u64> {
+        let file_system = measure_file_system(&self.directory)?;
+        Ok(self.get_max_bytes().saturating_sub(self.get_used_bytes()).min(file_system.f_bavail * file_system.f_frsize))
     }
 
     pub fn get_used_bytes(&self) -> u64 {
@@ -127,7 +139,7 @@ impl Journal {
         let entries: Vec<_> = chunks.iter().map(|(epoch, chunk)| Entry::encode_chunk(epoch, chunk)).collect();
         let mut state = self.state.lock();
         if origin == Origin::Writer && state.used.len() > self.max_segment_count {
-            let limit = self.max_segment_count as u64 * SEGMENT_BYTES;
+            let limit = self.get_max_bytes();
             return Err(Error::unavailable(format!(
                 "max_journal_bytes={limit} is used up by WAL that is not archived"
             )));
@@ -183,7 +195,8 @@ impl Journal {
         self.flushed.notify_all();
     }
 
-    /// Returns the segments that no chunk refers to. They stay free, and count towards the limit until they are recycled.
+    /// Returns the segments that no chunk refers to, oldest first. They stay free, and count towards the limit until
+    /// they are recycled.
     pub fn list_free_segments(&self) -> Vec<Arc<Segment>> {
         self.state.lock().used.iter().filter(|segment| Arc::strong_count(segment) == 1).cloned().collect()
     }

@@ -14,6 +14,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use super::archiver::archive_wal;
 use super::redundancy::{RedundancyMonitor, complete_local_replica};
+use super::segment::SEGMENT_BYTES;
 use super::store::{Branch, Store};
 use super::{Config, decoded::DecodedWal};
 use crate::clock::BootTime;
@@ -28,9 +29,12 @@ const BACKUP_ARCHIVER_DELAY: Duration = Duration::from_secs(3);
 const COPY_DELAY: Duration = Duration::from_millis(500);
 /// An epoch whose lease expired this long ago is closed, so that its last records are archived.
 const ABANDONED_EPOCH_TIMEOUT: Duration = Duration::from_secs(60);
-/// A quiet branch's chunks keep whole segments in use. Once this fraction of the journal's limit is in use, they are
-/// archived this many times sooner.
+/// A quiet branch's chunks keep whole segments in use. Once this fraction of the journal's limit is in use, or
+/// `MAX_PRESSURE_BYTES`, they are archived this many times sooner.
 const PRESSURE_DIVISOR: u64 = 16;
+const MAX_PRESSURE_BYTES: u64 = 1 << 30;
+/// Archived WAL that waits for a metadata backup leaves this fraction of the journal's capacity to new commits.
+const RESERVE_DIVISOR: u64 = 4;
 /// Bounds the memory of archiving, because each job holds a few objects.
 const MAX_ARCHIVE_JOBS: usize = 8;
 
@@ -44,18 +48,39 @@ async fn repeat_journal_step<F: Future<Output = Result<()>>>(
     }
 }
 
+/// Waits until the journal uses its reserve, and returns by how many segments.
+///
+/// Failing backups alone must not stop commits. A restore of an older backup detects the recycled WAL in the archive.
+async fn wait_for_excess_segments(store: &Arc<Store>) -> Result<usize> {
+    loop {
+        tokio::time::sleep(RETRY_DELAY).await;
+        let owner = store.clone();
+        let free_bytes = run_blocking(move || owner.journal.measure_free_bytes()).await?;
+        let reserved_bytes = (store.journal.get_used_bytes() + free_bytes) / RESERVE_DIVISOR;
+        if free_bytes < reserved_bytes {
+            return Ok((reserved_bytes - free_bytes).div_ceil(SEGMENT_BYTES) as usize);
+        }
+    }
+}
+
 pub async fn maintain_journal(metadata: &Metadata, store: &Arc<Store>) -> Infallible {
     let preallocate_segments = || {
         let store = store.clone();
         run_blocking(move || store.journal.preallocate_segments())
     };
     let recycle_segments = || async {
-        let free_segments = store.journal.list_free_segments();
+        let mut free_segments = store.journal.list_free_segments();
         if free_segments.is_empty() {
             return Ok(());
         }
         // A backup that lacks the record which freed a chunk, such as a later archive end, still needs that chunk.
-        metadata.wait_for_backup().await?;
+        tokio::select! {
+            result = metadata.wait_for_backup() => result?,
+            excess_count = wait_for_excess_segments(store) => {
+                free_segments.truncate(excess_count?);
+                tracing::warn!(segment_count = free_segments.len(), "recycling archived WAL that no metadata backup names");
+            }
+        }
         let store = store.clone();
         run_blocking(move || store.journal.recycle_segments(free_segments)).await
     };
@@ -72,7 +97,8 @@ pub async fn maintain_branches(client: &LogClient, store: &Arc<Store>, config: C
     loop {
         let now = BootTime::now();
         let journal_bytes = store.journal.get_used_bytes();
-        let divisor = if journal_bytes > config.max_journal_bytes / PRESSURE_DIVISOR { PRESSURE_DIVISOR } else { 1 };
+        let pressure_bytes = MAX_PRESSURE_BYTES.min(store.journal.get_max_bytes() / PRESSURE_DIVISOR);
+        let divisor = if journal_bytes > pressure_bytes { PRESSURE_DIVISOR } else { 1 };
         let archive_interval = Duration::from_millis(config.archive_interval_millis / divisor);
         let tick_branch = |(id, branch): (BranchId, Arc<Branch>)| {
             let mut maintainer = maintainers.remove(&id).unwrap_or_else(|| Maintainer {

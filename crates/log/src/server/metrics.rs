@@ -11,6 +11,7 @@ pub struct Metrics {
     pub flush_seconds: Histogram,
     pub journal_bytes: Gauge,
     pub max_journal_bytes: Gauge,
+    pub journal_remaining_seconds: Gauge,
     pub unarchived_bytes: Gauge,
     pub degraded_epochs: Gauge,
 }
@@ -29,6 +30,10 @@ impl Metrics {
             flush_seconds: Histogram::new(exponential_buckets(0.000_1, 2.0, 14)),
             journal_bytes: register_gauge("journal_bytes", "Size of the journal segments that are in use"),
             max_journal_bytes: register_gauge("max_journal_bytes", "Size of the journal at which appends fail"),
+            journal_remaining_seconds: register_gauge(
+                "journal_remaining_seconds",
+                "Time until the journal or its disk is full at the recent growth, at most a week",
+            ),
             unarchived_bytes: register_gauge("unarchived_bytes", "Committed WAL on this server that the archive lacks"),
             degraded_epochs: register_gauge(
                 "degraded_epochs",

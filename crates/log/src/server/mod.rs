@@ -1,6 +1,7 @@
 //! The log server: it stores appends, serves readers, archives WAL and trims its journal.
 
 mod archiver;
+mod capacity;
 mod connection;
 mod decoded;
 mod earlier_journal;
@@ -31,9 +32,10 @@ const JOURNAL_DIRECTORY: &str = "journal";
 #[serde(default, deny_unknown_fields)]
 #[command(about = None, long_about = None)]
 pub struct Config {
-    /// Appends fail while this many bytes of the journal hold WAL that is not archived.
-    #[arg(long, default_value_t = 16 << 30)]
-    pub max_journal_bytes: u64,
+    /// Appends fail while this many bytes of the journal hold WAL that is not archived
+    /// [default: half of the file system, at most 256 GiB]
+    #[arg(long)]
+    pub max_journal_bytes: Option<u64>,
     /// A branch's WAL is archived once this many bytes of it are waiting.
     #[arg(long, default_value_t = 16 << 20)]
     pub archive_object_bytes: u64,
@@ -65,6 +67,7 @@ pub async fn run_service(context: NodeContext, listeners: Listeners, config: Con
         never = maintenance::maintain_branches(&client, &store, config) => match never {},
         never = maintenance::maintain_journal(&context.metadata, &store) => match never {},
         never = redundancy::join_closed_epochs(&client, &store) => match never {},
+        never = capacity::report_remaining_time(&store) => match never {},
         never = back_up_metadata(&context.metadata, &context.objects, UploadTrigger::Fallback) => match never {},
     }
 }

@@ -80,7 +80,7 @@ impl Store {
     /// `archives` must have been loaded after the previous process ended, so that it covers all that was trimmed.
     pub fn open(
         directory: PathBuf,
-        max_bytes: u64,
+        max_bytes: Option<u64>,
         archives: TableCache<ArchiveRecord>,
         metrics: Arc<Metrics>,
     ) -> Result<Self> {

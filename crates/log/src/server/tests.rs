@@ -27,7 +27,7 @@ fn store_chunk(journal: &Journal, chunk: &Chunk) -> Location {
 }
 
 fn try_open_journal(directory: &Path) -> Result<Journal> {
-    Journal::open(directory.into(), 1 << 30, Metrics::register_in(&mut Default::default()).into())
+    Journal::open(directory.into(), Some(1 << 30), Metrics::register_in(&mut Default::default()).into())
 }
 
 fn open_journal(directory: &Path) -> (Journal, Vec<Chunk>) {

@@ -251,7 +251,7 @@ async fn a_full_disk_or_a_failed_fsync_is_never_acknowledged() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_full_journal_delays_commits_until_the_archive_catches_up() {
-    let cluster = Cluster::start_with(3, Config { max_journal_bytes: 16 << 20, ..build_eager_config() }).await;
+    let cluster = Cluster::start_with(3, Config { max_journal_bytes: Some(16 << 20), ..build_eager_config() }).await;
     let branch = cluster.create_branch().await;
     let mut writer = cluster.open_writer(branch).await;
     cluster.objects.config_mut(|config| config.wait_put_per_call = Duration::from_secs(2));
