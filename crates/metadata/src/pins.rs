@@ -3,7 +3,7 @@
 //! A pin below a horizon must exist before that horizon is published. [`require_retained`] enforces this, and
 //! [`load_cleanup_limits`] reads the horizons before the pins, so cleanup sees every pin below the horizon it uses.
 //!
-//! A manifest pins the archived WAL after its durable LSN, which a repair lowers. [`require_wal_from`] and
+//! A manifest pins the archived WAL after its durable LSN, and a repair all of it. [`pin_wal_for_repair`] and
 //! [`advance_wal_deletion_limit`] both replace the `ArchiveRecord` that they read first, so one of them sees the other.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -75,21 +75,17 @@ pub async fn load_cleanup_limits(
     Ok(limits)
 }
 
-/// Extends `transaction`, which lowers a manifest's durable LSN to `lsn`. Returns `Refused` if that WAL is deleted.
-pub async fn require_wal_from(
+/// Extends `transaction` so that it records `repair`. From its commit, `ArchiveRecord::deleted_below` stays as it is.
+pub async fn pin_wal_for_repair(
     metadata: &Metadata,
     transaction: Transaction,
-    branch: BranchId,
-    lsn: Lsn,
+    repair: &RepairRecord,
 ) -> Result<Transaction> {
-    match metadata.get_record::<ArchiveRecord>(&branch).await? {
-        None => Ok(transaction.require_absent::<ArchiveRecord>(&branch)),
-        Some(archive) if lsn < archive.deleted_below => Err(Error::refused(format!(
-            "the WAL of branch {branch} at {lsn} is deleted: deleted_below={}",
-            archive.deleted_below
-        ))),
-        Some(archive) => Ok(transaction.require_unchanged(&archive).put_record(&archive.value)),
-    }
+    let transaction = transaction.put_record(repair);
+    Ok(match metadata.get_record::<ArchiveRecord>(&repair.branch).await? {
+        None => transaction.require_absent::<ArchiveRecord>(&repair.branch),
+        Some(archive) => transaction.require_unchanged(&archive).put_record(&archive.value),
+    })
 }
 
 /// Raises `ArchiveRecord::deleted_below` towards `lsn`, as far as every shard's manifest and repair allow, and returns it.

@@ -2,7 +2,7 @@
 
 use std::num::NonZeroU32;
 
-use branchline_metadata::pins::{advance_wal_deletion_limit, require_wal_from};
+use branchline_metadata::pins::{advance_wal_deletion_limit, pin_wal_for_repair};
 use branchline_metadata::records::*;
 use branchline_metadata::{Metadata, Transaction};
 use branchline_types::*;
@@ -14,7 +14,7 @@ fn build_manifest(durable_lsn: Lsn) -> ManifestRecord {
 }
 
 #[tokio::test]
-async fn a_rewind_and_the_deletion_of_its_wal_never_both_succeed() -> Result<()> {
+async fn a_repair_and_the_deletion_of_its_wal_never_both_succeed() -> Result<()> {
     let metadata = Metadata::create_in_memory();
     let shard = Shard {
         id: ShardId(0),
@@ -29,17 +29,19 @@ async fn a_rewind_and_the_deletion_of_its_wal_never_both_succeed() -> Result<()>
     metadata.put_record(&map).await?;
     metadata.put_record(&ArchiveRecord { branch: BRANCH, end, root, deleted_below: Lsn::ZERO }).await?;
     metadata.put_record(&build_manifest(Lsn(100))).await?;
-    let build_rewind =
-        |lsn| require_wal_from(&metadata, Transaction::new().put_record(&build_manifest(lsn)), BRANCH, lsn);
+    let repair = RepairRecord::new(BRANCH, ShardId(0));
+    let build_pin = || pin_wal_for_repair(&metadata, Transaction::new(), &repair);
 
-    let delayed_rewind = build_rewind(Lsn(10)).await?;
+    let delayed_pin = build_pin().await?;
     assert_eq!(advance_wal_deletion_limit(&metadata, BRANCH, Lsn(20)).await?, Lsn(20));
-    assert_eq!(metadata.commit_transaction(delayed_rewind).await?, None);
-    assert_eq!(build_rewind(Lsn(10)).await.unwrap_err().kind, ErrorKind::Refused);
+    assert_eq!(metadata.commit_transaction(delayed_pin).await?, None);
 
     let archive = metadata.get_required::<ArchiveRecord>(&BRANCH).await?;
-    assert!(metadata.commit_transaction(build_rewind(Lsn(30)).await?).await?.is_some());
+    assert!(metadata.commit_transaction(build_pin().await?).await?.is_some());
     assert_eq!(metadata.commit_transaction(Transaction::new().require_unchanged(&archive)).await?, None);
+    assert_eq!(advance_wal_deletion_limit(&metadata, BRANCH, Lsn(90)).await?, Lsn(20));
+    metadata.commit_transaction(Transaction::new().delete_record::<RepairRecord>(&(BRANCH, ShardId(0)))).await?;
+    metadata.put_record(&build_manifest(Lsn(30))).await?;
     assert_eq!(advance_wal_deletion_limit(&metadata, BRANCH, Lsn(90)).await?, Lsn(30));
 
     metadata.put_record(&build_manifest(Lsn(100))).await?;

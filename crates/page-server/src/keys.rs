@@ -30,6 +30,8 @@ pub const IMPORT_ID_KEY: Key = get_document_key(SHARD_DOCUMENT_KIND, 2);
 pub const TRANSACTIONS_KEY: Key = get_document_key(CLUSTER_DOCUMENT_KIND, 0);
 pub const FILES_KEY: Key = get_document_key(CLUSTER_DOCUMENT_KIND, 1);
 pub const SUBTRANSACTIONS_KEY: Key = get_document_key(CLUSTER_DOCUMENT_KIND, 2);
+pub const DOCUMENT_KEYS: [Key; 5] =
+    [RELATIONS_KEY, DATABASE_COMMANDS_KEY, TRANSACTIONS_KEY, FILES_KEY, SUBTRANSACTIONS_KEY];
 
 pub fn get_fork_range(file: RelationFork, first_block: u32) -> RangeInclusive<Key> {
     Key::for_page(file, first_block)..=Key::for_page(file, u32::MAX)

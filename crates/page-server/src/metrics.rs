@@ -16,7 +16,7 @@ pub struct Metrics {
     pub ingested_wal_bytes: Counter,
     pub stopped_ingests: Gauge,
     pub failed_cleanups: Counter,
-    pub rewound_branches: Counter,
+    pub repaired_runs: Counter,
     pub failed_repairs: Counter,
 }
 
@@ -67,10 +67,10 @@ impl Metrics {
                 "Branches of a shard that an error has stopped",
                 Gauge::default(),
             ),
-            rewound_branches: add_metric(
+            repaired_runs: add_metric(
                 registry,
-                "rewound_branches",
-                "Rebuilds of damaged layers that were started",
+                "repaired_runs",
+                "Damaged runs that were restored from the disk cache or rebuilt from the log",
                 Counter::default(),
             ),
             failed_repairs: add_metric(

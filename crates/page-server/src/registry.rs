@@ -7,7 +7,7 @@ use branchline_log::LogClient;
 use branchline_metadata::records::{BranchRecord, ManifestRecord, RepairRecord, Shard, ShardMapRecord};
 use branchline_metadata::{Metadata, Transaction, Versioned, pins};
 use branchline_page_store::{ManifestPointer, ManifestRegistry};
-use branchline_types::{BranchId, DatabaseId, Error, ErrorKind, Result, ShardId};
+use branchline_types::{BranchId, DatabaseId, Error, Result, ShardId};
 use futures::future::try_join_all;
 use parking_lot::Mutex;
 
@@ -46,15 +46,6 @@ impl EtcdRegistry {
         Ok(records.into_iter().flatten().next())
     }
 
-    async fn end_generation(&self) -> Result<()> {
-        let advance_generation = |map: &mut ShardMapRecord| {
-            let own_shards = map.shards.iter_mut().filter(|shard| **shard == self.shard);
-            own_shards.for_each(|shard| shard.assign_to(self.shard.node.clone()));
-            Ok(())
-        };
-        self.metadata.update_record(&self.database, advance_generation).await.map(drop)
-    }
-
     /// Adds the writes that end this shard's part in the repairs of `branch`.
     async fn finish_repairs(
         &self,
@@ -82,7 +73,9 @@ impl EtcdRegistry {
             self.metadata.get_required::<BranchRecord>(&branch).await?;
             let transaction = Transaction::new().require_unchanged(&map).require_present::<BranchRecord>(&branch);
             let transaction = match is_pending {
-                true => transaction.put_record(&RepairRecord::new(branch, shard)),
+                true => {
+                    pins::pin_wal_for_repair(&self.metadata, transaction, &RepairRecord::new(branch, shard)).await?
+                }
                 false => self.finish_repairs(transaction, &map, branch).await?,
             };
             if self.metadata.commit_transaction(transaction).await?.is_some() {
@@ -113,6 +106,11 @@ impl ManifestRegistry for EtcdRegistry {
         previous: Option<&ManifestPointer>,
         next: &ManifestPointer,
     ) -> Result<()> {
+        // The WAL before the published manifest may be deleted already.
+        assert!(
+            previous.is_none_or(|previous| previous.durable_lsn <= next.durable_lsn),
+            "{next:?} precedes {previous:?}"
+        );
         // If the log servers' disks are lost, the log ends with the archive, and no manifest may hold later changes.
         self.log.archive_wal_up_to(branch, next.durable_lsn).await?;
         let shard = self.shard.id;
@@ -138,7 +136,7 @@ impl ManifestRegistry for EtcdRegistry {
                     "branch {branch} of shard {shard} has manifest {current:?}, expected {previous:?}"
                 )));
             }
-            let mut transaction = Transaction::new()
+            let transaction = Transaction::new()
                 .require_unchanged(&map)
                 .require_present::<BranchRecord>(&branch)
                 .require_current(&(branch, shard), record.as_ref().filter(|record| record.shard == shard))
@@ -148,17 +146,6 @@ impl ManifestRegistry for EtcdRegistry {
                     object: next.object.clone(),
                     durable_lsn: next.durable_lsn,
                 });
-            if previous.is_some_and(|previous| next.durable_lsn < previous.durable_lsn) {
-                transaction = match pins::require_wal_from(&self.metadata, transaction, branch, next.durable_lsn).await
-                {
-                    Err(error) if error.kind == ErrorKind::Refused => {
-                        // The view in memory is rewound. The next generation starts from the published manifest.
-                        self.end_generation().await?;
-                        return Err(Error::fenced(error));
-                    }
-                    result => result?,
-                };
-            }
             let is_committed = self.metadata.commit_transaction(transaction).await?.is_some();
             *self.confirmed_map.lock() = is_committed.then_some(map);
             if is_committed {

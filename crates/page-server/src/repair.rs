@@ -1,32 +1,28 @@
-//! Rebuilding damaged layers from the last good state and the log.
+//! Repairing damaged layers while the shard keeps ingesting and serving.
 //!
-//! The page store reports each damaged object that a read or a background job finds. That starts a verification of its
-//! branch, and any other `Corruption` error one of the lineage. Ingest and reads continue meanwhile, and a `RepairRecord`
-//! keeps the WAL. If a layer is damaged, the branch is rewound to before it and ingested again. Until then, the reads
-//! that need the layer fail; afterwards they wait for ingest.
-//!
-//! A rewind also discards the intact layers after the damaged one, so it has three preconditions: all the WAL that
-//! replaces them was read, the damage persisted meanwhile, and the rewound manifest is published in a transaction that
-//! conflicts with the deletion of that WAL (`pins::require_wal_from`).
+//! The page store reports each damaged object that a read or a background job finds. The repair uploads the disk cache's
+//! copy, or else rebuilds the object's run from the log. Until then, only the reads that need the object fail. A
+//! `RepairRecord` keeps the WAL meanwhile, and makes the next owner continue.
 
 use std::collections::hash_map::Entry;
-use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
 use branchline_metadata::records::{ArchiveRecord, LogRecord, RepairRecord};
+use branchline_page_store::{Branch, Damage};
+use branchline_postgres_format::SegmentSize;
 use branchline_types::{BranchId, Error, ErrorKind, Lsn, Result, ResultExt};
 use tokio::sync::Notify;
+use tokio::time::{Instant, sleep, timeout};
+use tokio_util::task::AbortOnDropHandle;
 
+use crate::ingest::Ingester;
 use crate::shard::{AttachedShard, ShardRole};
 
-/// A verification that repairs nothing is not repeated sooner, because it reads every layer. The error then has another
-/// cause, such as a record that redo rejects, or the WAL for a rebuild is gone. A new report of a damaged object in an
-/// intact branch waits only for a delay that grows to this.
-const VERIFICATION_INTERVAL: Duration = Duration::from_secs(600);
+/// A branch's repair task ends after this time without a report. The next one reads all layers again.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(600);
 const RETRY_DELAY: Duration = Duration::from_secs(1);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(10);
-const CONFIRMATION_DELAY: Duration = Duration::from_secs(1);
 
 impl AttachedShard {
     /// Call it with every error that an operation on `branch` returns. It never waits.
@@ -62,91 +58,118 @@ impl AttachedShard {
             Entry::Occupied(entry) if has_damaged_object => entry.get().notify_one(),
             Entry::Occupied(_) => {}
             Entry::Vacant(entry) => {
-                let verifications = self.clone().run_verifications(branch, entry.insert(Arc::default()).clone());
-                tokio::spawn(self.lifetime.clone().run_until_cancelled_owned(verifications));
+                let repairs = self.clone().run_repairs(branch, entry.insert(Arc::default()).clone());
+                tokio::spawn(self.lifetime.clone().run_until_cancelled_owned(repairs));
             }
         }
     }
 
-    async fn run_verifications(self: Arc<Self>, branch: BranchId, damage_report: Arc<Notify>) {
+    /// Reads every layer of the branch, because one damaged object is seldom the only one.
+    async fn verify_layers(self: Arc<Self>, branch: BranchId) {
+        while let Err(error) = async { self.open_branch(branch).await?.store.verify_layers().await }.await {
+            tracing::warn!(%branch, shard = %self.get_record().id, %error, "the verification of all layers failed");
+            if !error.is_retryable() {
+                return;
+            }
+            sleep(MAX_RETRY_DELAY).await;
+        }
+    }
+
+    /// Repairs what is reported. That never waits for the verification of all layers, which can take hours.
+    async fn run_repairs(self: Arc<Self>, branch: BranchId, damage_report: Arc<Notify>) {
+        let mut verification = AbortOnDropHandle::new(tokio::spawn(self.clone().verify_layers(branch)));
         let mut delay = RETRY_DELAY;
         loop {
-            match self.repair_with_retained_wal(branch).await {
-                Ok(true) => break,
-                Ok(false) => {
-                    tokio::time::sleep(delay).await;
-                    if tokio::time::timeout(VERIFICATION_INTERVAL - delay, damage_report.notified()).await.is_err() {
-                        break;
-                    }
-                }
+            let (start_time, is_verifying) = (Instant::now(), !verification.is_finished());
+            match self.repair_with_retained_wal(branch, is_verifying).await {
+                Ok(()) => sleep(RETRY_DELAY).await,
                 Err(_) if self.node.is_branch_purged(branch).await => break,
                 Err(error) => {
                     self.node.metrics.failed_repairs.inc();
                     tracing::error!(%branch, shard = %self.get_record().id, %error, "damaged layers were not rebuilt");
-                    if !error.is_retryable() {
-                        tokio::time::sleep(VERIFICATION_INTERVAL).await;
-                        break;
+                    // A long rebuild that keeps failing takes at most half of the time.
+                    sleep(start_time.elapsed().clamp(delay, IDLE_TIMEOUT)).await;
+                    delay = MAX_RETRY_DELAY.min(delay * 2);
+                    if error.is_retryable() {
+                        continue;
                     }
-                    tokio::time::sleep(delay.min(MAX_RETRY_DELAY)).await;
                 }
             }
-            delay = VERIFICATION_INTERVAL.min(delay * 2);
+            tokio::select! {
+                biased;
+                _ = &mut verification, if is_verifying => {}
+                result = timeout(IDLE_TIMEOUT, damage_report.notified()) => if result.is_err() && !is_verifying {
+                    break;
+                },
+            }
         }
         self.verified_branches.lock().remove(&branch);
     }
 
-    /// The `RepairRecord` stays after a retryable error.
-    async fn repair_with_retained_wal(self: &Arc<Self>, branch: BranchId) -> Result<bool> {
+    /// The `RepairRecord` stays after a retryable error, and while `is_verifying`.
+    async fn repair_with_retained_wal(&self, branch: BranchId, is_verifying: bool) -> Result<()> {
         self.registry.record_repair(branch, true).await?;
         let result = self.repair_branch(branch).await;
-        if !result.as_ref().is_err_and(Error::is_retryable) {
-            while let Err(error) = self.registry.record_repair(branch, false).await {
-                if !error.is_retryable() {
-                    return Err(error);
+        if !is_verifying && !result.as_ref().is_err_and(Error::is_retryable) {
+            self.registry.record_repair(branch, false).await?;
+        }
+        result
+    }
+
+    /// A run that cannot be rebuilt does not prevent the repair of the others.
+    async fn repair_branch(&self, id: BranchId) -> Result<()> {
+        let branch = &self.open_branch(id).await?.store;
+        let mut result = Ok(());
+        for damage in branch.find_damage().await? {
+            match self.repair_run(branch, &damage).await.add_context(|| &damage.error) {
+                Ok(()) => {
+                    self.node.metrics.repaired_runs.inc();
+                    let (shard, error) = (self.get_record().id, damage.error);
+                    tracing::warn!(branch = %id, %shard, %error, "repaired a damaged run");
                 }
-                tokio::time::sleep(RETRY_DELAY).await;
+                Err(error) if error.is_retryable() => return Err(error),
+                Err(error) => result = result.and(Err(error)),
             }
         }
         result
     }
 
-    /// Succeeds if the log can deliver all of `range`.
-    async fn verify_wal(&self, branch: BranchId, range: Range<Lsn>) -> Result<()> {
-        let mut subscription = self.node.log.subscribe_wal(branch, range.start);
-        let mut lsn = range.start;
-        while lsn < range.end {
-            lsn = subscription.receive_batch().await?.get_end_lsn();
+    async fn repair_run(&self, branch: &Branch, damage: &Damage) -> Result<()> {
+        if branch.restore_from_cache(damage).await? {
+            return Ok(());
         }
-        Ok(())
+        let (id, start_lsn) = (branch.get_id(), damage.get_start_lsn());
+        let metadata = &self.node.context.metadata;
+        let log = metadata.get_required::<LogRecord>(&id).await?;
+        let archive = metadata.get_record::<ArchiveRecord>(&id).await?;
+        let first_wal_lsn = archive.map_or(log.start.lsn, |archive| archive.deleted_below.max(log.start.lsn));
+        if start_lsn < first_wal_lsn {
+            return Err(Error::corruption(format!(
+                "cannot rebuild the run from LSN {start_lsn}, because the WAL starts at {first_wal_lsn}"
+            )));
+        }
+        if let Some(rebuild) = branch.begin_rebuild(damage) {
+            let segment_size = SegmentSize::new(log.wal_segment_bytes)?;
+            self.ingest_range(rebuild.get_branch(), damage.get_end_lsn(), segment_size).await?;
+            if rebuild.finish_rebuild().await? {
+                return Ok(());
+            }
+        }
+        Err(Error::unavailable("a merge has replaced the damaged run, and may have kept the layer"))
     }
 
-    /// Returns true if the branch was rewound.
-    async fn repair_branch(self: &Arc<Self>, id: BranchId) -> Result<bool> {
-        let branch = self.open_branch(id).await?;
-        let metadata = &self.node.context.metadata;
-        while let Some(damage) = branch.store.find_damage().await? {
-            let log = metadata.get_required::<LogRecord>(&id).await?;
-            let archive = metadata.get_record::<ArchiveRecord>(&id).await?;
-            let first_wal_lsn = archive.map_or(log.start.lsn, |archive| archive.deleted_below.max(log.start.lsn));
-            if damage.get_start_lsn() >= first_wal_lsn {
-                let wal_range = damage.get_start_lsn()..branch.store.get_last_lsn();
-                self.verify_wal(id, wal_range).await.add_context(|| &damage.error)?;
-            }
-            tokio::time::sleep(CONFIRMATION_DELAY).await;
-            let Some(damage) = branch.store.confirm_damage(damage).await? else { continue };
-            // The lock is requested before the holder is stopped, so that no other task can take it in between.
-            let (writer_guard, ()) =
-                tokio::join!(biased; branch.writer_lock.lock(), async { self.ingest.stop_task(id) });
-            let rewound_lsn = branch.store.discard_damage(damage, first_wal_lsn).await;
-            drop(writer_guard);
-            // A task that started meanwhile may have seen the old last LSN, and found nothing to do.
-            self.ingest.stop_task(id);
-            self.ensure_ingest(&log);
-            if rewound_lsn?.is_some() {
-                self.node.metrics.rewound_branches.inc();
-                return Ok(true);
-            }
+    /// Ingests the private branch of a rebuild up to the record boundary `end_lsn`.
+    async fn ingest_range(&self, branch: &Branch, end_lsn: Lsn, segment_size: SegmentSize) -> Result<()> {
+        let start_lsn = branch.get_last_lsn();
+        let mut subscription = self.node.log.subscribe_records(branch.get_id(), start_lsn, self.filter);
+        branch.wait_for_lsn(start_lsn).await?;
+        let mut ingester = Ingester::load_state(branch.clone(), self.filter).await?;
+        while ingester.get_last_lsn() < end_lsn {
+            let batch = subscription.receive_batch().await?;
+            branch.wait_for_capacity().await?;
+            let records: Vec<_> = batch.iterate_records().take_while(|record| record.end_lsn <= end_lsn).collect();
+            ingester = ingester.ingest_records(&records, batch.end_lsn.min(end_lsn), segment_size).await?;
         }
-        Ok(false)
+        Ok(())
     }
 }

@@ -24,7 +24,7 @@ pub struct OpenBranch {
     pub ancestry: Vec<ForkPoint>,
     pub store: Branch,
     pub fetch_pace: Arc<FetchPace>,
-    /// Held by the ingest task for as long as it has state in memory, and by a rewind.
+    /// Held by the ingest task for as long as it has state in memory.
     pub writer_lock: tokio::sync::Mutex<()>,
     /// Ingest is waiting because the object store is behind.
     pub is_waiting_for_flush: AtomicBool,

@@ -59,9 +59,7 @@ impl Branch {
 
     /// Returns a branch of the lineage, and the LSN that it has yet to reach.
     fn find_lagging_branch(&self, lsn: Lsn) -> Option<(&BranchState, Lsn)> {
-        let rewind_count = self.state.shard.rewind_count.load(Ordering::Acquire);
-        let are_ancestors_complete =
-            |state: &BranchState| state.ancestors_complete_at.load(Ordering::Acquire) == rewind_count;
+        let are_ancestors_complete = |state: &BranchState| state.are_ancestors_complete.load(Ordering::Acquire);
         let mut required_lsn = lsn;
         for state in self.state.iterate_lineage() {
             if state.view.load().get_last_lsn() < required_lsn {
@@ -73,7 +71,7 @@ impl Branch {
             required_lsn = required_lsn.min(state.start_lsn);
         }
         if lsn >= self.state.start_lsn && !are_ancestors_complete(&self.state) {
-            self.state.ancestors_complete_at.store(rewind_count, Ordering::Release);
+            self.state.are_ancestors_complete.store(true, Ordering::Release);
         }
         None
     }

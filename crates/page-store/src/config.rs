@@ -11,7 +11,7 @@ pub(crate) const MEGABYTE: u64 = 1 << 20;
 #[serde(default, deny_unknown_fields)]
 #[group(id = "page-store")]
 pub struct Config {
-    /// Memory for changes that are not yet in the object store, in MB. Ingest waits above it. Replicas get as much again.
+    /// Memory for changes that are not yet flushed, in MB. Ingest waits above it. Replicas get as much again.
     #[arg(long, default_value_t = Self::default().memory_layer_limit_mb)]
     pub memory_layer_limit_mb: u64,
     /// Memory for cached indexes, blocks and pages, in MB.
@@ -20,6 +20,9 @@ pub struct Config {
     /// Disk space for cached layers, in MB. 0 disables the disk cache.
     #[arg(long, default_value_t = Self::default().disk_cache_mb)]
     pub disk_cache_mb: u64,
+    /// Disk space for layers that wait for the object store, in MB [default: a quarter of the file system]
+    #[arg(long)]
+    pub spool_mb: Option<u64>,
     /// Upload rate of flushes, and that of merges, in MB/s. A branch whose ingest needs more exceeds it. 0 is no limit.
     #[arg(long, default_value_t = Self::default().upload_mb_per_second)]
     pub upload_mb_per_second: u32,
@@ -40,6 +43,7 @@ impl Default for Config {
             memory_layer_limit_mb: 1024,
             memory_cache_mb: 1024,
             disk_cache_mb: 8192,
+            spool_mb: None,
             upload_mb_per_second: 32,
             compact_with_zstd: false,
             tuning: Tuning::default(),

@@ -78,7 +78,7 @@ pub use batch::WriteBatch;
 pub use branch::{Branch, BranchStatistics};
 pub use bulk_load::{BulkLoad, BulkWriter};
 pub use config::{Config, Tuning};
-pub use maintenance::{CleanupEffort, Damage};
+pub use maintenance::{CleanupEffort, Damage, Rebuild};
 pub use metrics::Metrics;
 pub use priority::lower_thread_priority;
 pub use read::{CachedReader, ReadClass};

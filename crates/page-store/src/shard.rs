@@ -1,7 +1,6 @@
 //! The open branches of one shard.
 
 use std::collections::{BTreeSet, HashMap};
-use std::sync::atomic::AtomicU64;
 use std::sync::{Arc, OnceLock};
 
 use branchline_types::{BranchId, Error, ErrorKind, ForkPoint, Generation, Lsn, Result, ResultExt, ShardId};
@@ -27,8 +26,6 @@ pub(crate) struct ShardContext {
     pub registry: Arc<dyn ManifestRegistry>,
     pub materializer: Arc<dyn Materializer>,
     pub cancellation: CancellationToken,
-    /// How often a repair has lowered the last LSN of a branch.
-    pub rewind_count: AtomicU64,
     /// For `Shard::receive_damage_report`.
     damaged_branches: Mutex<BTreeSet<BranchId>>,
     damage_reported: Notify,
@@ -72,10 +69,14 @@ impl ShardContext {
     pub async fn report_corruption<T>(&self, branch: BranchId, result: Result<T>) -> Result<T> {
         let result = self.confirm_corruption(branch, result).await;
         if result.as_ref().is_err_and(|error| error.kind == ErrorKind::Corruption) {
-            self.damaged_branches.lock().insert(branch);
-            self.damage_reported.notify_one();
+            self.report_damage(branch);
         }
         result
+    }
+
+    pub fn report_damage(&self, branch: BranchId) {
+        self.damaged_branches.lock().insert(branch);
+        self.damage_reported.notify_one();
     }
 
     pub async fn read_manifest(&self, branch: BranchId, pointer: &ManifestPointer) -> Result<Manifest> {
@@ -116,7 +117,7 @@ impl Shard {
         materializer: Arc<dyn Materializer>,
     ) -> Self {
         let cancellation = CancellationToken::new();
-        let (rewind_count, damaged_branches, damage_reported) = Default::default();
+        let (damaged_branches, damage_reported) = Default::default();
         Self {
             _cancel_on_drop: Arc::new(cancellation.clone().drop_guard()),
             context: Arc::new(ShardContext {
@@ -127,7 +128,6 @@ impl Shard {
                 registry,
                 materializer,
                 cancellation,
-                rewind_count,
                 damaged_branches,
                 damage_reported,
             }),

@@ -1,6 +1,6 @@
 //! The state of one open branch that its writer, readers and background tasks share.
 
-use std::sync::atomic::AtomicU64;
+use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, OnceLock};
 
 use arc_swap::ArcSwap;
@@ -28,13 +28,15 @@ pub(crate) struct BranchState {
     pub parent: Option<Arc<BranchState>>,
     /// The fork point, or zero for a root branch. The branch's own changes are after it.
     pub start_lsn: Lsn,
+    /// Set in the private branch of a `Rebuild`. The runs before this LSN belong to the serving branch.
+    pub rebuild_start_lsn: Option<Lsn>,
     /// Replaced only by `update_view`.
     pub view: ArcSwap<View>,
     /// Held to write to the active memory layer, or to replace it. It is taken before `ledger`.
     pub writer_lock: Mutex<()>,
     pub ledger: Mutex<ObjectLedger>,
-    /// The shard's `rewind_count` when every ancestor was last seen at its fork point, or else `u64::MAX`.
-    pub ancestors_complete_at: AtomicU64,
+    /// Every ancestor has reached its fork point.
+    pub are_ancestors_complete: AtomicBool,
     /// Notified whenever the last LSN advances.
     pub lsn_advanced: Notify,
     /// Notified when the view or the ledger changes, and when the active layer leaves its start LSN.
@@ -65,8 +67,37 @@ impl BranchState {
             manifest_number: 0,
             cache_id: shard.node.allocate_cache_id(),
         };
-        let state = Arc::new(Self {
+        Self::new(shard, id, parent, start_lsn, view, pointer).start_tasks()
+    }
+
+    /// Returns a private branch that is in this one's state at `lsn`, which `runs` hold.
+    pub fn start_rebuild(&self, runs: Vec<Arc<Run>>, lsn: Lsn) -> Arc<Self> {
+        let mut retention = self.view.load().retention.clone();
+        Arc::make_mut(&mut retention).lower_horizon(lsn);
+        let view = View {
+            runs,
+            frozen_layers: Vec::new(),
+            active_layer: self.create_memory_layer(lsn),
+            adopted_lsn: Lsn::ZERO,
+            retention,
+            manifest_number: 0,
+            cache_id: self.shard.node.allocate_cache_id(),
+        };
+        let state = Self::new(self.shard.clone(), self.id, self.parent.clone(), self.start_lsn, view, None);
+        Self { rebuild_start_lsn: Some(lsn), cancellation: self.cancellation.child_token(), ..state }.start_tasks()
+    }
+
+    fn new(
+        shard: Arc<ShardContext>,
+        id: BranchId,
+        parent: Option<Arc<Self>>,
+        start_lsn: Lsn,
+        view: View,
+        pointer: Option<ManifestPointer>,
+    ) -> Self {
+        Self {
             cancellation: parent.as_ref().map_or(&shard.cancellation, |parent| &parent.cancellation).child_token(),
+            rebuild_start_lsn: None,
             summary_slot: SummarySlot::default(),
             shard,
             id,
@@ -75,12 +106,16 @@ impl BranchState {
             view: ArcSwap::from_pointee(view),
             writer_lock: Mutex::new(()),
             ledger: Mutex::new(ObjectLedger::new(pointer)),
-            ancestors_complete_at: AtomicU64::new(u64::MAX),
+            are_ancestors_complete: AtomicBool::new(false),
             lsn_advanced: Notify::new(),
             state_changed: Notify::new(),
             failure: OnceLock::new(),
             tasks: TaskTracker::new(),
-        });
+        }
+    }
+
+    fn start_tasks(self) -> Arc<Self> {
+        let state = Arc::new(self);
         if !state.shard.is_replica {
             maintenance::start_tasks(&state);
         }

@@ -8,7 +8,7 @@ use branchline_types::{Error, Generation, Result, ShardId};
 use object_store::ObjectStore;
 use object_store::local::LocalFileSystem;
 use prometheus_client::registry::Registry;
-use tokio::sync::Semaphore;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use crate::config::MEGABYTE;
 use crate::format::section::Codec;
@@ -48,6 +48,12 @@ pub(crate) struct Node {
 }
 
 impl Node {
+    /// The permit counts the memory of an upload.
+    pub async fn reserve_upload(&self, byte_count: usize) -> Result<OwnedSemaphorePermit> {
+        let permits = self.upload_permits.clone().acquire_many_owned(byte_count.min(MAX_UPLOAD_BYTES) as u32);
+        permits.await.map_err(Error::internal)
+    }
+
     pub fn allocate_cache_id(&self) -> u64 {
         self.next_cache_id.fetch_add(1, Ordering::Relaxed)
     }
@@ -68,7 +74,7 @@ impl PageStore {
 
     /// Like `open`, but the layers are unsynced files in `directory`, and need no disk cache.
     pub fn open_local(config: Config, directory: &Path) -> Result<Self> {
-        let config = Config { disk_cache_mb: 0, upload_mb_per_second: 0, ..config };
+        let config = Config { disk_cache_mb: 0, spool_mb: Some(0), upload_mb_per_second: 0, ..config };
         let objects = Arc::new(LocalFileSystem::new_with_prefix(directory).map_err(Error::unavailable)?);
         let mut storage = Storage::new(&config, &directory.join("cache"), objects)?;
         storage.object_directory = Some(directory.to_owned());
@@ -133,5 +139,7 @@ impl PageStore {
 
     pub fn register_metrics(&self, registry: &mut Registry) {
         self.get_metrics().register_counters(registry);
+        let spool_bytes = self.node.storage.spool.used_bytes.clone();
+        registry.register("page_store_spool_bytes", "Layers on disk that wait for the object store", spool_bytes);
     }
 }

@@ -18,13 +18,13 @@ pub(crate) struct View {
     pub frozen_layers: Vec<Arc<MemoryLayer>>,
     pub active_layer: Arc<MemoryLayer>,
     /// The `durable_lsn` of a replica's manifest. Its memory layers can start before it, which is the one exception to
-    /// disjoint ranges. It is zero for an owner, whose rewind ingests earlier changes again.
+    /// disjoint ranges. It is zero for an owner.
     pub adopted_lsn: Lsn,
-    /// Its horizon is never above the flushed LSN, so that it also holds after a restart.
+    /// Its horizon is never above the uploaded LSN, so that it also holds after a restart.
     pub retention: Arc<Retention>,
     /// Increases whenever a new manifest is needed.
     pub manifest_number: u64,
-    /// Selects the branch's entries in the value cache. A rewind changes it, so that no entry is after the last LSN.
+    /// Selects the branch's entries in the value cache. A rebuild has its own, so that no entry is after its last LSN.
     pub cache_id: u64,
 }
 
@@ -55,11 +55,26 @@ impl View {
         self.runs.iter().position(|candidate| Arc::ptr_eq(candidate, run))
     }
 
+    /// Returns the runs before the first with a spooled object. Only they may be published or merged.
+    pub fn get_uploaded_runs(&self) -> &[Arc<Run>] {
+        &self.runs[..self.runs.iter().take_while(|run| run.is_uploaded()).count()]
+    }
+
+    /// The first `run_count` runs hold every change up to this LSN.
+    fn get_prefix_lsn(&self, run_count: usize) -> Lsn {
+        self.runs.get(run_count).map_or(self.get_flushed_lsn(), |run| run.descriptor.start_lsn)
+    }
+
+    pub fn get_uploaded_lsn(&self) -> Lsn {
+        self.get_prefix_lsn(self.get_uploaded_runs().len())
+    }
+
     pub fn build_manifest(&self) -> Manifest {
+        let runs = self.get_uploaded_runs();
         Manifest {
-            durable_lsn: self.get_flushed_lsn(),
+            durable_lsn: self.get_prefix_lsn(runs.len()),
             retention: Retention::clone(&self.retention),
-            runs: self.runs.iter().map(|run| run.descriptor.clone()).collect(),
+            runs: runs.iter().map(|run| run.descriptor.clone()).collect(),
         }
     }
 }

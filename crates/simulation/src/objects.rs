@@ -26,6 +26,8 @@ pub enum ObjectFault {
     HiddenObjects(Vec<Path>),
     /// Uploads of the metadata backup fail.
     FailingBackups,
+    /// Uploads of layers and run directories fail, while manifests and WAL can still be stored.
+    FailingLayerUploads,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -66,6 +68,9 @@ impl ObjectsConnection {
             Some(ObjectFault::FailingReads) => access == Access::Read,
             Some(ObjectFault::HiddenObjects(paths)) => access != Access::Write && paths.contains(path),
             Some(ObjectFault::FailingBackups) => access == Access::Write && path.prefix_matches(&"metadata".into()),
+            Some(ObjectFault::FailingLayerUploads) => {
+                access == Access::Write && matches!(path.extension(), Some("layer" | "run"))
+            }
         };
         match is_affected {
             true => Err(object_store::Error::NotFound { path: path.to_string(), source: "injected".into() }),

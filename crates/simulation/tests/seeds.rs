@@ -50,7 +50,7 @@ fn a_deletion_completes_after_a_crash_at_each_of_its_steps() {
 
 #[test]
 fn no_repair_or_restore_loses_data() {
-    for fault in ["not-found", "hidden-layers", "metadata-loss"] {
+    for fault in ["not-found", "hidden-layers", "spooled-layers", "metadata-loss"] {
         let (has_passed, output) = run_simulation(&["--storage-fault", fault, "--seeds", "0..4", "--jobs", "2"]);
         assert!(has_passed, "{fault}: {output}");
     }

@@ -91,8 +91,10 @@ async fn paused_owner_deletes_nothing_after_its_shard_has_moved() {
 
 #[tokio::test]
 async fn throttled_writer_names_the_cause_and_recovers_when_its_shard_restarts() {
-    let cluster =
-        TestCluster::start_with_arguments(&[&SMALL_MEMORY_LAYERS[..], &["--page-servers", "1"]].concat()).await;
+    let cluster = TestCluster::start_with_arguments(
+        &[&SMALL_MEMORY_LAYERS[..], &["--page-servers", "1", "--set=page_server.spool_mb=1"]].concat(),
+    )
+    .await;
     cluster.create_database("shop", &[]).await;
     let client = connect_to_uri(&cluster.get_uri("shop").await).await.unwrap();
     // The table's pages fill the page server's memory, and the messages make the lag grow cheaply.

@@ -115,7 +115,7 @@ async fn not_found_answers_for_longer_than_the_retention_lose_nothing() {
     let (cold_count, (), ()) =
         tokio::join!(reader.query_one("SELECT count(*) FROM cold", &[]), insert_rows, end_outage);
     assert_eq!(cold_count.unwrap().get::<_, i64>(0), 60000);
-    assert_eq!(cluster.read_samples(Role::PageServer, "branchline_page_server_rewound_branches_total").await, [0.0; 3]);
+    assert_eq!(cluster.read_samples(Role::PageServer, "branchline_page_server_repaired_runs_total").await, [0.0; 3]);
     cluster.run_json(&["gc", "shop"]).await;
     lose_nodes(&cluster, &[Role::PageServer, Role::ComputeAgent]).await;
     cluster.start_all_nodes().await;

@@ -1,4 +1,4 @@
-//! Deletion of manifests, archived WAL and journal chunks, against repairs and a metadata backup that lags.
+//! Deletion of manifests, archived WAL and journal chunks, against a metadata backup that lags.
 //!
 //! One shard has one owner. Each manifest is one object that stands for its layers too.
 
@@ -10,9 +10,6 @@ enum Defect {
     DeleteWalBeforeBackup,
     RecycleJournalBeforeBackup,
     PublishBeforeArchiving,
-    RewindWithoutWalCondition,
-    /// The rewind checks the archive's record, but does not rewrite it.
-    RewindWithoutConflict,
 }
 
 /// The contents of etcd or of its backup.
@@ -34,8 +31,6 @@ struct State {
     confirmed: Records,
     /// A controller's transaction that raises `deleted_below`. A write of the archive's record makes it fail.
     pending_wal_limit: Option<u8>,
-    /// The LSN to which a repair will rewind. Its WAL existed when the repair checked.
-    pending_rewind: Option<u8>,
     first_stored_manifest: u8,
     first_archive_lsn: u8,
     first_journal_lsn: u8,
@@ -60,19 +55,9 @@ impl RecoveryModel {
     }
 
     fn add_publication_steps(&self, state: State, steps: &mut Steps<State>) {
-        let Records { durable_lsn, archived_lsn, deleted_below, .. } = state.etcd;
+        let Records { durable_lsn, archived_lsn, .. } = state.etcd;
         if durable_lsn < if self.has_defect(Defect::PublishBeforeArchiving) { self.end_lsn } else { archived_lsn } {
             add_step(steps, "publish a flush", state, |state| state.publish_manifest(durable_lsn + 1));
-        }
-        for lsn in deleted_below..durable_lsn {
-            add_step(steps, "find damage", state, |state| state.pending_rewind = Some(lsn));
-        }
-        let is_accepted = |&lsn: &u8| lsn >= deleted_below || self.has_defect(Defect::RewindWithoutWalCondition);
-        if let Some(lsn) = state.pending_rewind.filter(is_accepted) {
-            add_step(steps, "publish a rewind", State { pending_rewind: None, ..state }, |state| {
-                state.publish_manifest(lsn);
-                state.pending_wal_limit.take_if(|_| !self.has_defect(Defect::RewindWithoutConflict));
-            });
         }
     }
 
@@ -135,7 +120,7 @@ impl Model for RecoveryModel {
 }
 
 #[test]
-fn nothing_is_deleted_that_a_repair_or_a_restore_needs() {
+fn nothing_is_deleted_that_a_restore_needs() {
     let build_model = |end_lsn, publication_count| RecoveryModel { end_lsn, publication_count, defect: None };
     expect_no_violation(&[build_model(2, 4)], &[build_model(3, 5)]);
 }
@@ -147,8 +132,6 @@ fn the_model_catches_each_seeded_defect() {
         Defect::DeleteWalBeforeBackup,
         Defect::RecycleJournalBeforeBackup,
         Defect::PublishBeforeArchiving,
-        Defect::RewindWithoutWalCondition,
-        Defect::RewindWithoutConflict,
     ] {
         expect_violation(&RecoveryModel { end_lsn: 2, publication_count: 3, defect: Some(defect) });
     }

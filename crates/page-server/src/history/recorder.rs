@@ -65,6 +65,12 @@ pub struct HistoryRecorder {
 }
 
 impl HistoryRecorder {
+    /// Returns the keys that `load` reads.
+    pub fn iterate_state_keys() -> impl Iterator<Item = Key> {
+        let keys = [COUNTERS_KEY, PENDING_KEY, PENDING_BATCHES_KEY].into_iter();
+        keys.chain(RunTable::iterate_state_keys()).chain(RewindRecorder::iterate_state_keys())
+    }
+
     pub async fn load(branch: &Branch, lsn: Lsn) -> Result<Self> {
         let (counters, pending_notable, pending_batches, runs, rewinds) = tokio::try_join!(
             read_or_default(branch, COUNTERS_KEY, lsn),

@@ -33,6 +33,11 @@ pub struct RewindRecorder {
 }
 
 impl RewindRecorder {
+    /// Returns the keys that `load` reads.
+    pub fn iterate_state_keys() -> impl Iterator<Item = Key> {
+        [REWIND_COUNT_KEY, OPEN_TRANSACTIONS_KEY].into_iter()
+    }
+
     pub async fn load(branch: &Branch, lsn: Lsn) -> Result<Self> {
         let (rewind_count, open_transactions) = tokio::try_join!(
             read_or_default(branch, REWIND_COUNT_KEY, lsn),

@@ -164,6 +164,11 @@ pub struct RunTable {
 }
 
 impl RunTable {
+    /// Returns the keys that `load` reads.
+    pub fn iterate_state_keys() -> impl Iterator<Item = Key> {
+        (0..OPEN_RUN_CAPACITY).map(get_open_key).chain([CLOSED_COUNT_KEY, BATCH_COUNT_KEY])
+    }
+
     pub async fn load(branch: &Branch, lsn: Lsn) -> Result<Self> {
         let keys: Vec<_> = (0..OPEN_RUN_CAPACITY).map(get_open_key).collect();
         let (open_runs, closed_count, batch_count) = tokio::try_join!(

@@ -9,6 +9,7 @@ mod flush_trigger;
 pub mod import;
 mod relations;
 mod slru;
+mod state_copies;
 pub mod task;
 #[cfg(test)]
 mod tests;
@@ -23,6 +24,7 @@ use branchline_types::{Lsn, PAGE_SIZE, Result, ResultExt, ShardFilter};
 
 use self::cluster::ClusterIngester;
 pub use self::database_drop::list_restored_pages;
+use self::state_copies::StateCopies;
 use crate::blocking::poll_computation;
 use crate::partial::Coverage;
 use crate::state::database_commands::DatabaseCommands;
@@ -43,6 +45,8 @@ pub struct Ingester {
     cluster: Option<ClusterIngester>,
     /// Present in a partial store, which holds only these pages.
     coverage: Option<Arc<Coverage>>,
+    /// Present if the branch writes layers to the object store.
+    state_copies: Option<StateCopies>,
 }
 
 /// Returns the end LSN of the record before the one at `start_lsn`. A page header may lie between them.
@@ -75,7 +79,8 @@ impl Ingester {
             load_cluster
         )?;
         let (batch, splitter) = Default::default();
-        Ok(Self { branch, filter, batch, last_lsn, splitter, relations, commands, cluster, coverage })
+        let state_copies = (coverage.is_none() && !branch.is_replica()).then(|| StateCopies::new(last_lsn));
+        Ok(Self { branch, filter, batch, last_lsn, splitter, relations, commands, cluster, coverage, state_copies })
     }
 
     pub fn get_last_lsn(&self) -> Lsn {
@@ -122,6 +127,9 @@ impl Ingester {
     }
 
     fn write_batch(&mut self) -> Result<()> {
+        if let Some(copies) = &mut self.state_copies {
+            copies.add_copies_if_due(&self.branch, &self.filter, &mut self.batch, self.last_lsn);
+        }
         self.branch.write_batch(&self.batch, self.last_lsn)?;
         self.batch.clear();
         Ok(())

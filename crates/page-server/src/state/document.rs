@@ -160,7 +160,8 @@ impl<D: Document> VersionedDocument<D> {
             document.apply_change(change);
             changes = rest;
         }
-        let snapshot_length = bytes.len() - change_length;
+        // With the format version, as in `take_snapshot`, so a rebuild stores its snapshots at the same LSNs.
+        let snapshot_length = 1 + bytes.len() - change_length;
         Ok(Self { document, pending_changes: Vec::new(), snapshot_length, change_length, has_stored_parts })
     }
 

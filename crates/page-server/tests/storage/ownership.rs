@@ -324,7 +324,7 @@ fn repair_discards_nothing_while_the_wal_that_it_needs_is_missing() {
     wait_until("the repair has failed", || {
         let mut text = String::new();
         prometheus_client::encoding::text::encode(&mut text, &metrics.lock()).unwrap();
-        assert!(text.contains("rewound_branches_total 0"));
+        assert!(text.contains("repaired_runs_total 0"));
         text.contains("failed_repairs_total 1").then_some(())
     });
 
@@ -333,4 +333,21 @@ fn repair_discards_nothing_while_the_wal_that_it_needs_is_missing() {
     }
     storage.broadcast_call(&CleanUpDatabase { database: DATABASE });
     history.check_versions(&storage);
+}
+
+#[test]
+fn lost_first_state_stops_neither_ingest_nor_reads_of_later_pages() {
+    let storage = Storage::start(1);
+    let mut writer = ImageWriter::start_root(&storage);
+    let imported_objects = list_layer_objects(&storage);
+    // Ingest copies its state once the log passes a multiple of 64 MB.
+    while writer.commit_images(0..BLOCK_COUNT, 1).lsn < Lsn(80 << 20) {}
+    storage.broadcast_call(&FlushDatabase { database: DATABASE });
+    storage.stop_node("pages-0");
+    for object in imported_objects.iter().filter(|object| object.location.extension() == Some("layer")) {
+        storage.runtime.block_on(storage.context.objects.delete(&object.location)).unwrap();
+    }
+    storage.start_page_server("pages-0");
+    let position = writer.commit_images(0..BLOCK_COUNT, 2);
+    assert_eq!(read_markers(&storage, ROOT, position.lsn, BLOCK_COUNT).unwrap(), vec![2; BLOCK_COUNT as usize]);
 }

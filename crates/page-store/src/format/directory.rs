@@ -34,7 +34,7 @@ impl Partition {
     }
 }
 
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Directory {
     pub layers: Vec<Layer>,
     /// Ascending and disjoint in (key, LSN) order.

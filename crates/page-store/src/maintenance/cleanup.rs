@@ -31,7 +31,7 @@ impl Branch {
         }
         // The new retention is published with the first merge that depends on it.
         branch.update_view(|view, _| {
-            let horizon = horizon.min(view.get_flushed_lsn());
+            let horizon = horizon.min(view.get_uploaded_lsn());
             Arc::make_mut(&mut view.retention).advance_horizon(horizon, pins);
         });
         let view = branch.view.load_full();
@@ -76,7 +76,7 @@ fn reserve_fold(branch: &Arc<BranchState>, effort: CleanupEffort) -> Option<Resu
     if let Some(error) = inputs.iter().find_map(|run| ledger.merging_runs.get(&run.descriptor.directory)?.clone()) {
         return Some(Err(error));
     }
-    let is_free = !inputs.iter().any(|run| ledger.is_merging(run));
+    let is_free = inputs.iter().all(|run| ledger.is_free(run));
     is_free.then(|| Ok(Some(ReservedMerge::new(branch, &mut ledger, inputs, MAX_TIER))))
 }
 

@@ -12,6 +12,7 @@ use super::{NewObjects, ObjectLedger, retry_operation, start_task};
 use crate::rewrite::{JobKind, merge_runs, run_job};
 use crate::run::Run;
 use crate::state::BranchState;
+use crate::view::View;
 
 /// Only cleanup merges runs of this tier. With the default tuning, one holds about 4,000 flushes.
 pub(crate) const MAX_TIER: u8 = 4;
@@ -28,9 +29,12 @@ pub(super) async fn run_compactions(branch: Arc<BranchState>) -> Result<()> {
 fn reserve_compaction(branch: &Arc<BranchState>) -> Option<ReservedMerge> {
     let mut ledger = branch.ledger.lock();
     let view = branch.view.load();
-    let inputs = view.runs.windows(branch.get_tuning().fan_in).find(|runs| {
+    // A rebuild only borrows the runs before its own.
+    let runs = view.get_uploaded_runs();
+    let runs = &runs[runs.partition_point(|run| Some(run.descriptor.start_lsn) < branch.rebuild_start_lsn)..];
+    let inputs = runs.windows(branch.get_tuning().fan_in).find(|runs| {
         let tier = runs[0].descriptor.tier;
-        tier < MAX_TIER && runs.iter().all(|run| run.descriptor.tier == tier && !ledger.is_merging(run))
+        tier < MAX_TIER && runs.iter().all(|run| run.descriptor.tier == tier && ledger.is_free(run))
     })?;
     Some(ReservedMerge::new(branch, &mut ledger, inputs, inputs[0].descriptor.tier + 1))
 }
@@ -49,14 +53,18 @@ impl ReservedMerge {
         Self { branch: branch.clone(), inputs: inputs.to_vec(), output_tier }
     }
 
-    /// Ends as soon as a repair has discarded a damaged input, so that the other inputs are free again.
+    /// Returns the index of the first input in `view`, or `None` if a repair has replaced an input.
+    fn find_inputs(&self, view: &View) -> Option<usize> {
+        view.find_run(&self.inputs[0]).filter(|_| self.inputs.iter().all(|run| view.find_run(run).is_some()))
+    }
+
+    /// Ends as soon as a repair has replaced a damaged input, so that the other inputs are free again.
     async fn retry_merge(self) -> Result<()> {
         let branch = &self.branch;
-        let last_input = &self.inputs[self.inputs.len() - 1];
         let is_discarded = || {
             let has_failed =
-                matches!(branch.ledger.lock().merging_runs.get(&last_input.descriptor.directory), Some(Some(_)));
-            (has_failed && branch.view.load().find_run(last_input).is_none()).then_some(())
+                matches!(branch.ledger.lock().merging_runs.get(&self.inputs[0].descriptor.directory), Some(Some(_)));
+            (has_failed && self.find_inputs(&branch.view.load()).is_none()).then_some(())
         };
         tokio::select! {
             result = retry_operation(branch, "compaction", || self.execute_merge()) => result,
@@ -64,7 +72,7 @@ impl ReservedMerge {
         }
     }
 
-    /// Does nothing if a repair has discarded an input.
+    /// Does nothing if a repair has replaced an input.
     pub async fn execute_merge(&self) -> Result<()> {
         let branch = &self.branch;
         let result = branch.shard.report_corruption(branch.id, self.replace_inputs().await).await;
@@ -83,8 +91,7 @@ impl ReservedMerge {
         let node = &self.branch.shard.node;
         let is_short = self.output_tier <= MAX_SHORT_MERGE_TIER;
         let _permit = if is_short { &node.short_merge_permits } else { &node.long_merge_permits }.acquire().await;
-        let last_input = &self.inputs[self.inputs.len() - 1];
-        if branch.view.load().find_run(last_input).is_none() {
+        if self.find_inputs(&branch.view.load()).is_none() {
             return Ok(());
         }
 
@@ -103,8 +110,8 @@ impl ReservedMerge {
         objects.retain(|object| !kept_names.contains(&object.name));
 
         branch.update_view(|view, ledger| {
-            let Some(last_index) = view.find_run(last_input) else { return };
-            view.runs.splice(last_index + 1 - self.inputs.len()..=last_index, [output]);
+            let Some(first_index) = self.find_inputs(view) else { return };
+            view.runs.splice(first_index..first_index + self.inputs.len(), [output]);
             view.manifest_number += 1;
             ledger.adopt_objects(&output_objects);
             let runs = self.inputs.iter().map(Arc::downgrade).collect();

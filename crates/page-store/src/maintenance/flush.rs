@@ -37,14 +37,14 @@ impl BranchState {
         });
     }
 
-    /// Returns when the changes that were written before the call are in runs, which may not be published yet.
+    /// Returns when the changes that were written before the call are in uploaded runs, which may not be published yet.
     pub(crate) async fn flush_memory_layers(self: &Arc<Self>) -> Result<()> {
         let last_lsn = {
             let _writer = self.writer_lock.lock();
             self.freeze_active_layer();
             self.view.load().get_last_lsn()
         };
-        self.wait_for_view(|view| view.frozen_layers.first().is_none_or(|layer| layer.start_lsn >= last_lsn)).await
+        self.wait_for_view(|view| view.get_uploaded_lsn() >= last_lsn).await
     }
 }
 
@@ -63,28 +63,26 @@ pub(super) async fn run_flush_timer(branch: Arc<BranchState>) -> Result<()> {
 }
 
 async fn flush_layer(branch: &Arc<BranchState>, layer: &Arc<MemoryLayer>) -> Result<()> {
-    // The index is `None` if a repair has discarded the layer.
-    let find_layer = |view: &View| view.frozen_layers.iter().position(|frozen| Arc::ptr_eq(frozen, layer));
     let new_objects = NewObjects::new(branch);
     let mut run = None;
     let mut objects = Vec::new();
     if layer.get_byte_count() > 0 {
         let _permit = branch.shard.node.flush_permits.acquire().await;
         let input = layer.clone();
-        let output = run_job(JobKind::Flush, &new_objects, move |job| write_memory_layer(job, &input)).await?;
+        // A rebuild does not use the spool, whose disk may be what failed.
+        let kind = if branch.rebuild_start_lsn.is_some() { JobKind::Foreground } else { JobKind::Flush };
+        let output = run_job(kind, &new_objects, move |job| write_memory_layer(job, &input)).await?;
         objects = output.list_objects(branch.get_storage()).await?;
         run = Some(output);
         branch.get_storage().metrics.flushes.inc();
     }
-    branch.wait_for_view(|view| find_layer(view).is_none_or(|layer_index| layer_index == 0)).await?;
+    branch.wait_for_view(|view| Arc::ptr_eq(&view.frozen_layers[0], layer)).await?;
     wait_for_compaction(branch).await;
     branch.update_view(|view, ledger| {
-        if find_layer(view).is_some() {
-            view.frozen_layers.remove(0);
-            view.runs.extend(run);
-            view.manifest_number += 1;
-            ledger.adopt_objects(&objects);
-        }
+        view.frozen_layers.remove(0);
+        view.runs.extend(run);
+        view.manifest_number += u64::from(view.runs.iter().all(|run| run.is_uploaded()));
+        ledger.adopt_objects(&objects);
     });
     Ok(())
 }

@@ -32,12 +32,14 @@ pub(crate) struct ObjectLedger {
     pub(super) obsolete_objects: VecDeque<ObsoleteObjects>,
     /// The directories of the runs that are being merged, with the merge's error if it has found damaged data.
     pub(super) merging_runs: HashMap<ObjectName, Option<Error>>,
+    /// The directory of the run that is being rebuilt. This ledger does not list the objects of that `Rebuild`.
+    pub(super) rebuilt_run: Option<ObjectName>,
 }
 
 impl ObjectLedger {
     pub fn new(pointer: Option<ManifestPointer>) -> Self {
         let (new_objects, obsolete_objects, merging_runs) = Default::default();
-        Self { pointer, published_manifest_number: 0, new_objects, obsolete_objects, merging_runs }
+        Self { pointer, published_manifest_number: 0, new_objects, obsolete_objects, merging_runs, rebuilt_run: None }
     }
 
     pub fn get_pointer(&self) -> Option<&ManifestPointer> {
@@ -55,7 +57,12 @@ impl ObjectLedger {
         view.runs.iter().filter(|run| run.descriptor.tier <= max_tier && self.is_merging(run)).count()
     }
 
-    pub(super) fn is_merging(&self, run: &Run) -> bool {
+    /// Tells whether a new merge may take `run` as an input.
+    pub(super) fn is_free(&self, run: &Run) -> bool {
+        !self.is_merging(run) && self.rebuilt_run != Some(run.descriptor.directory)
+    }
+
+    fn is_merging(&self, run: &Run) -> bool {
         self.merging_runs.contains_key(&run.descriptor.directory)
     }
 }

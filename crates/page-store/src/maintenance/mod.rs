@@ -5,16 +5,19 @@
 //!     \--(job failed)--> deleted            anything that a crash leaves behind: `orphans`
 //! ```
 //!
-//! Runs enter the view before they are published, so ingest and compaction continue while the registry is down.
+//! Runs enter the view before they are published, so ingest and compaction continue while the registry is down. A
+//! flushed run can even enter it before its upload, so ingest continues while the object store is down.
 
 mod cleanup;
 mod compaction;
+mod damage;
 mod flush;
 mod ledger;
 mod orphans;
 mod publish;
-mod repair;
+mod rebuild;
 mod replica;
+mod spooled_runs;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -23,8 +26,9 @@ use branchline_types::{ErrorKind, Result};
 
 pub use self::cleanup::CleanupEffort;
 pub(crate) use self::compaction::MAX_TIER;
+pub use self::damage::Damage;
 pub(crate) use self::ledger::{NewObjects, ObjectLedger};
-pub use self::repair::Damage;
+pub use self::rebuild::Rebuild;
 use crate::state::BranchState;
 
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(10);
@@ -34,6 +38,7 @@ const MAX_PERSISTENT_RETRY_DELAY: Duration = Duration::from_secs(300);
 
 pub(crate) fn start_tasks(branch: &Arc<BranchState>) {
     start_task(branch, flush::run_flush_timer(branch.clone()));
+    start_task(branch, spooled_runs::run_uploads(branch.clone()));
     start_task(branch, compaction::run_compactions(branch.clone()));
     start_task(branch, publish::run_publications(branch.clone()));
     start_task(branch, publish::run_deletions(branch.clone()));

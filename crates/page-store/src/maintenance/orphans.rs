@@ -30,6 +30,7 @@ impl Branch {
             shard.report_corruption(branch.id, verify_stored_directories(branch).await).await?;
         }
         let used_names = shard.report_corruption(branch.id, collect_used_names(branch).await).await?;
+        let Some(used_names) = used_names else { return Ok(0) };
         names.retain(|name| !used_names.contains(name));
 
         let (mut orphans, foreign_names): (Vec<_>, Vec<_>) = names.into_iter().partition(|name| name.shard == shard.id);
@@ -52,13 +53,17 @@ impl Branch {
 /// While a retired shard's objects remain, other shards' scans read this shard's directories from the object store. Only
 /// the owner can repair them, and its cached copies would hide the damage from it.
 async fn verify_stored_directories(branch: &BranchState) -> Result<()> {
-    let runs = branch.view.load().runs.clone();
+    let runs = branch.view.load().get_uploaded_runs().to_vec();
     try_join_all(runs.iter().map(|run| run.read_stored_directory(branch.get_storage()))).await.map(drop)
 }
 
-async fn collect_used_names(branch: &BranchState) -> Result<HashSet<ObjectName>> {
+/// Returns `None` during a rebuild, whose objects are unknown.
+async fn collect_used_names(branch: &BranchState) -> Result<Option<HashSet<ObjectName>>> {
     let (mut names, runs) = {
         let ledger = branch.ledger.lock();
+        if ledger.rebuilt_run.is_some() {
+            return Ok(None);
+        }
         let mut names = ledger.new_objects.clone();
         names.extend(ledger.obsolete_objects.iter().flat_map(|entry| &entry.objects).map(|object| object.name));
         if let Some(pointer) = &ledger.pointer {
@@ -67,7 +72,7 @@ async fn collect_used_names(branch: &BranchState) -> Result<HashSet<ObjectName>>
         (names, branch.view.load().runs.clone())
     };
     names.extend(list_run_objects(branch, &runs).await?);
-    Ok(names)
+    Ok(Some(names))
 }
 
 async fn list_run_objects(branch: &BranchState, runs: &[Arc<Run>]) -> Result<Vec<ObjectName>> {

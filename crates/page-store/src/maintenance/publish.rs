@@ -23,6 +23,11 @@ pub(super) async fn run_publications(branch: Arc<BranchState>) -> Result<()> {
         let manifest = view.build_manifest();
         let manifest_number = view.manifest_number;
         drop(view);
+        if branch.rebuild_start_lsn.is_some() {
+            // A rebuild has no manifest that could name its replaced runs.
+            branch.update_view(|_, ledger| ledger.published_manifest_number = manifest_number);
+            continue;
+        }
         let name = branch.shard.generate_object_name(ObjectKind::Manifest);
         let names = name.list_manifest_objects();
         let bytes = Storage::encode_record(name, &manifest)?;
@@ -79,7 +84,11 @@ pub(super) async fn run_deletions(branch: Arc<BranchState>) -> Result<()> {
 impl BranchState {
     /// Waits until the current view, or a later one, is published.
     pub(crate) async fn wait_for_publication(&self) -> Result<()> {
-        let manifest_number = self.view.load().manifest_number;
+        // The lock completes an `update_view` whose run the caller has already seen as uploaded.
+        let manifest_number = {
+            let _ledger = self.ledger.lock();
+            self.view.load().manifest_number
+        };
         self.wait_for_view(|_| self.ledger.lock().published_manifest_number >= manifest_number).await
     }
 

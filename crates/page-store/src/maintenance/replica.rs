@@ -20,7 +20,7 @@ impl Branch {
     /// Replaces a replica's runs with those of the published manifest. Calls must not overlap.
     ///
     /// If that manifest is ahead, the last LSN advances to it, and `write_batch` refuses the changes that were skipped.
-    /// `Fenced` means that the owner has rewound the branch, and the replica must be opened again.
+    /// `Fenced` means that the registry has returned to an earlier manifest, and the replica must be opened again.
     pub async fn adopt_manifest(&self) -> Result<()> {
         let branch = &self.state;
         let shard = &self.state.shard;
@@ -34,7 +34,7 @@ impl Branch {
         if durable_lsn < old_view.adopted_lsn {
             let id = branch.id;
             let adopted_lsn = old_view.adopted_lsn;
-            return Err(Error::fenced(format!("branch {id} was rewound from LSN {adopted_lsn} to {durable_lsn}")));
+            return Err(Error::fenced(format!("branch {id} went back from LSN {adopted_lsn} to {durable_lsn}")));
         }
         let open_run = |descriptor: RunDescriptor| {
             let old_run = old_view.runs.iter().find(|run| run.descriptor.directory == descriptor.directory);

@@ -193,6 +193,7 @@ impl<'a> Attempt<'a> {
     fn visit_run(&mut self, run: &Arc<Run>, lsn: Lsn) -> Step {
         let storage = self.reader.get_storage();
         let Some(directory) = run.get_cached_directory() else {
+            self.fetches.request_directory(run);
             self.record_miss(run, Progress::MissingIndex);
             return stop_if(false);
         };

@@ -3,9 +3,9 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use branchline_types::Result;
+use branchline_types::{ErrorKind, Result};
 use foldhash::HashMap;
-use futures::future::try_join_all;
+use futures::future::join_all;
 
 use super::ReadClass;
 use crate::format::block::Block;
@@ -56,20 +56,24 @@ impl<T: LayerSection> SectionSet<T> {
         Some(section)
     }
 
-    async fn fetch_missing(&mut self, storage: &Arc<Storage>, class: ReadClass) -> Result<()> {
+    /// Returns the outcome for each section.
+    async fn fetch_missing(&mut self, storage: &Arc<Storage>, class: ReadClass) -> Vec<Result<()>> {
         let mut extents = std::mem::take(&mut self.missing);
-        if !extents.is_empty() {
-            extents.sort_unstable_by_key(|extent| (extent.object.id, extent.range.start));
-            extents.dedup_by_key(|extent| extent.get_address());
-            let sections = storage.fetch_sections::<T>(&extents, class).await?;
-            for (extent, section) in extents.iter().zip(sections) {
-                if self.fills_cache {
-                    storage.cache_section(extent.get_address(), section.clone());
-                }
-                self.fetched.get_or_insert_default().insert(extent.get_address(), section);
-            }
+        if extents.is_empty() {
+            return Vec::new();
         }
-        Ok(())
+        extents.sort_unstable_by_key(|extent| (extent.object.id, extent.range.start));
+        extents.dedup_by_key(|extent| extent.get_address());
+        let sections = storage.fetch_sections::<T>(&extents, class).await;
+        let keep_section = |(extent, section): (&Extent, Result<Arc<T>>)| {
+            let section = section?;
+            if self.fills_cache {
+                storage.cache_section(extent.get_address(), section.clone());
+            }
+            self.fetched.get_or_insert_default().insert(extent.get_address(), section);
+            Ok(())
+        };
+        extents.iter().zip(sections).map(keep_section).collect()
     }
 }
 
@@ -77,32 +81,47 @@ pub(super) struct Fetches {
     pub class: ReadClass,
     /// The runs that miss a directory or a section. Holding them delays the deletion of their objects.
     runs: Vec<Arc<Run>>,
+    /// Those that miss their directory.
+    unloaded_runs: Vec<Arc<Run>>,
     pub indexes: SectionSet<Index>,
     pub blocks: SectionSet<Block>,
+}
+
+fn insert_run(runs: &mut Vec<Arc<Run>>, run: &Arc<Run>) {
+    if !runs.iter().any(|other| Arc::ptr_eq(other, run)) {
+        runs.push(run.clone());
+    }
 }
 
 impl Fetches {
     pub fn new(class: ReadClass) -> Self {
         let blocks = SectionSet::new(class == ReadClass::Demand);
-        Self { class, runs: Vec::new(), indexes: SectionSet::new(true), blocks }
+        Self { class, runs: Vec::new(), unloaded_runs: Vec::new(), indexes: SectionSet::new(true), blocks }
     }
 
     pub fn hold_run(&mut self, run: &Arc<Run>) {
-        if !self.runs.iter().any(|held| Arc::ptr_eq(held, run)) {
-            self.runs.push(run.clone());
-        }
+        insert_run(&mut self.runs, run);
+    }
+
+    pub fn request_directory(&mut self, run: &Arc<Run>) {
+        insert_run(&mut self.unloaded_runs, run);
     }
 
     pub async fn fetch_missing(&mut self, state: &BranchState) -> Result<()> {
         let storage = state.get_storage();
         storage.metrics.fetch_rounds.inc();
         let runs = std::mem::take(&mut self.runs);
-        let results = futures::join!(
-            try_join_all(runs.iter().map(|run| run.load_directory(storage))),
+        let unloaded_runs = std::mem::take(&mut self.unloaded_runs);
+        let (directories, indexes, blocks) = futures::join!(
+            join_all(unloaded_runs.iter().map(|run| run.load_directory(storage))),
             self.indexes.fetch_missing(storage, self.class),
             self.blocks.fetch_missing(storage, self.class)
         );
-        let mut result = results.0.and(results.1).and(results.2);
+        let results: Vec<_> =
+            directories.into_iter().map(|result| result.map(drop)).chain(indexes).chain(blocks).collect();
+        let has_progress = results.iter().any(Result::is_ok);
+        let errors = results.into_iter().filter_map(Result::err);
+        let mut result = errors.min_by_key(|error| error.kind != ErrorKind::Corruption).map_or(Ok(()), Err);
         // After a split, the other half deletes a shared layer once no manifest names it, without knowing of this read.
         let is_current = |run| state.iterate_lineage().any(|state| state.view.load().find_run(run).is_some());
         if result.is_ok() || !runs.iter().all(is_current) {
@@ -111,6 +130,7 @@ impl Fetches {
         for branch in BTreeSet::from_iter(runs.iter().map(|run| run.branch)) {
             result = state.shard.report_corruption(branch, result).await;
         }
-        result
+        // A round also fetches from older runs in case they are needed. The next attempt shows whether the damaged one is.
+        result.or_else(|error| if has_progress && error.kind == ErrorKind::Corruption { Ok(()) } else { Err(error) })
     }
 }

@@ -3,7 +3,8 @@
 use branchline_types::{Error, Key, Lsn, Result};
 use foldhash::HashMap;
 
-use super::{Job, RunWriter};
+use super::{Job, JobKind, RunWriter};
+use crate::CachedRead;
 use crate::deletions::DeletionSet;
 use crate::format::history::{Change, HistoryBuffer};
 use crate::read::{Access, ReadClass};
@@ -25,6 +26,8 @@ pub(super) struct Imager<'a> {
     deletions: &'a DeletionSet,
     threshold: usize,
     is_carrying_costs: bool,
+    /// After one failed read, a flush no longer waits for the object store.
+    is_cache_only: bool,
     /// Values at the start of the run, for keys of the current window. `None` marks a failed read.
     earlier_values: HashMap<Key, Option<Vec<u8>>>,
     key: Option<Key>,
@@ -48,6 +51,7 @@ impl<'a> Imager<'a> {
             deletions,
             threshold,
             is_carrying_costs: false,
+            is_cache_only: false,
             earlier_values: HashMap::default(),
             key: None,
             deletion_lsns: &[],
@@ -92,18 +96,32 @@ impl<'a> Imager<'a> {
     }
 
     fn read_earlier_values(&mut self, keys: &[Key]) -> Result<()> {
-        let read =
-            self.job.branch.read_values(keys, self.writer.plan.start_lsn, Access::Internal, ReadClass::Background);
-        self.earlier_values = match self.job.block_on(async { Ok(read.await) })? {
-            Ok(values) => {
-                let values = values.into_iter().map(|value| Some(value.map(|value| value.bytes).unwrap_or_default()));
-                keys.iter().copied().zip(values).collect()
-            }
-            Err(error) => {
-                self.report_failure(&error);
-                keys.iter().map(|&key| (key, None)).collect()
+        let (branch, lsn) = (&self.job.branch, self.writer.plan.start_lsn);
+        let read_values = async {
+            tokio::select! {
+                biased;
+                result = branch.read_values(keys, lsn, Access::Internal, ReadClass::Background) => Ok(result),
+                () = self.job.wait_for_stall() => Ok(Err(Error::unavailable("ingest cannot wait for the object store"))),
             }
         };
+        if !self.is_cache_only {
+            match self.job.block_on(read_values)? {
+                Ok(values) => {
+                    let values =
+                        values.into_iter().map(|value| Some(value.map(|value| value.bytes).unwrap_or_default()));
+                    self.earlier_values = keys.iter().copied().zip(values).collect();
+                    return Ok(());
+                }
+                Err(error) => self.report_failure(&error),
+            }
+        }
+        self.is_cache_only = self.job.kind == JobKind::Flush;
+        let read_cached_value = |key: &Key| {
+            let mut value = Vec::new();
+            let result = branch.read_cached_value(key, lsn, Access::Internal, &mut value);
+            (*key, result.is_ok_and(|read| read != CachedRead::NotCached).then_some(value))
+        };
+        self.earlier_values = keys.iter().map(read_cached_value).collect();
         Ok(())
     }
 

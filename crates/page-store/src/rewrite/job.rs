@@ -4,18 +4,19 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use branchline_types::{Error, Result};
-use tokio::sync::{OwnedSemaphorePermit, oneshot};
+use tokio::sync::oneshot;
 use tokio::task::JoinError;
 use tokio_util::sync::CancellationToken;
 
 use crate::lower_thread_priority;
 use crate::maintenance::NewObjects;
 use crate::state::BranchState;
-use crate::store::MAX_UPLOAD_BYTES;
 
 const REQUEST_RETRY_DELAYS: [Duration; 2] = [Duration::from_millis(10), Duration::from_millis(200)];
+/// How long a flush waits for the object store. The frozen layers hold the changes that arrive meanwhile.
+pub(super) const MAX_FLUSH_STALL: Duration = Duration::from_secs(2);
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum JobKind {
     Flush,
     Merge,
@@ -24,28 +25,20 @@ pub(crate) enum JobKind {
 }
 
 pub(crate) struct Job {
-    kind: JobKind,
+    pub kind: JobKind,
     pub branch: Arc<BranchState>,
     pub objects: Arc<NewObjects>,
     cancellation: CancellationToken,
 }
 
 impl Job {
-    /// Blocks until an upload may start. The permit counts its memory.
-    pub fn reserve_upload(&self, byte_count: usize) -> Result<OwnedSemaphorePermit> {
-        let node = &self.branch.shard.node;
-        let pacer = match self.kind {
-            JobKind::Flush => Some(&node.flush_pacer),
-            JobKind::Merge => Some(&node.merge_pacer),
-            JobKind::Foreground => None,
-        };
-        self.block_on(async {
-            if let Some(pacer) = pacer {
-                pacer.wait_for_turn(byte_count, || self.branch.has_backlog()).await;
-            }
-            let permits = node.upload_permits.clone().acquire_many_owned(byte_count.min(MAX_UPLOAD_BYTES) as u32);
-            permits.await.map_err(Error::internal)
-        })
+    /// Returns once a flush should do without a reply of the object store. For other jobs it never returns.
+    pub async fn wait_for_stall(&self) {
+        if self.kind != JobKind::Flush {
+            return std::future::pending().await;
+        }
+        self.branch.wait_for_backlog().await;
+        tokio::time::sleep(MAX_FLUSH_STALL).await;
     }
 
     /// Fails if the branch stops or the job's caller is dropped.
@@ -56,7 +49,7 @@ impl Job {
 }
 
 /// Repeats one request of a job, so that a transient failure does not discard hours of work.
-pub(super) async fn retry_request<T, F: Future<Output = Result<T>>>(mut request: impl FnMut() -> F) -> Result<T> {
+pub(crate) async fn retry_request<T, F: Future<Output = Result<T>>>(mut request: impl FnMut() -> F) -> Result<T> {
     for delay in REQUEST_RETRY_DELAYS {
         match request().await {
             Err(error) if error.is_retryable() => tokio::time::sleep(delay).await,

@@ -12,6 +12,7 @@ mod job;
 mod merge;
 mod pacer;
 mod run_writer;
+mod uploads;
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -22,7 +23,7 @@ use self::cleaner::Cleaner;
 pub(crate) use self::cost_sketch::CostSketch;
 pub(crate) use self::cursor::{RunCursor, Source};
 use self::imager::Imager;
-pub(crate) use self::job::{Job, JobKind, run_job};
+pub(crate) use self::job::{Job, JobKind, retry_request, run_job};
 pub(crate) use self::merge::merge_runs;
 pub(crate) use self::pacer::Pacer;
 pub(crate) use self::run_writer::{RunPlan, RunWriter};

@@ -44,11 +44,17 @@ impl Pacer {
 }
 
 impl BranchState {
+    pub(super) async fn wait_for_backlog(&self) {
+        while !self.has_backlog() {
+            tokio::time::sleep(BACKLOG_POLL_INTERVAL).await;
+        }
+    }
+
     /// True if changes arrive faster than paced jobs store or merge them. Pacing must never slow ingest.
-    pub(super) fn has_backlog(&self) -> bool {
+    pub(crate) fn has_backlog(&self) -> bool {
         let view = self.view.load();
         let count_runs = |tier| view.runs.iter().filter(|run| run.descriptor.tier == tier).count();
-        view.frozen_layers.len() > 1
+        view.frozen_layers.len() + view.runs.len() - view.get_uploaded_runs().len() > 1
             || self.shard.node.memory_budget.should_flush_early(view.get_memory_bytes())
             || (0..MAX_TIER).any(|tier| count_runs(tier) >= 2 * self.get_tuning().fan_in)
     }

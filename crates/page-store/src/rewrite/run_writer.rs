@@ -5,10 +5,9 @@ use std::sync::Arc;
 
 use branchline_types::{Key, Lsn, Result};
 use bytes::Bytes;
-use tokio::task::JoinHandle;
 
 use super::Job;
-use super::job::{convert_join_error, retry_request};
+use super::uploads::Uploads;
 use crate::deletions::DeletionSet;
 use crate::format::block::BlockBuilder;
 use crate::format::directory::{Directory, Layer, Partition};
@@ -23,7 +22,6 @@ use crate::storage::{Storage, StoredObject};
 /// These keep an index near 64 kB in memory, and the directory of a 2.5 TB run near 2 MB.
 const MAX_PARTITION_KEYS: usize = 16_384;
 const MAX_PARTITION_BLOCKS: usize = 8192;
-const MAX_CONCURRENT_UPLOADS: usize = 6;
 /// A small run uses layers of down to this fraction of `Tuning::layer_bytes`, so that its uploads are parallel too.
 pub(super) const MIN_LAYER_FRACTION: usize = 16;
 
@@ -59,7 +57,7 @@ pub(crate) struct RunWriter<'a> {
     directory: Directory,
     /// Partitions of reused layers that are after the last key, in key order.
     reused_partitions: VecDeque<Partition>,
-    uploads: VecDeque<JoinHandle<Result<()>>>,
+    uploads: Uploads<'a>,
     layer: OpenLayer,
     /// The open partition, whose `index_range` is not yet set, and its index.
     partition: Option<Partition>,
@@ -83,7 +81,7 @@ impl<'a> RunWriter<'a> {
             layer_bytes: layer_bytes.clamp(max_layer_bytes / MIN_LAYER_FRACTION, max_layer_bytes),
             directory: Directory::default(),
             reused_partitions: VecDeque::new(),
-            uploads: VecDeque::new(),
+            uploads: Uploads::new(job),
             layer: OpenLayer::new(job),
             partition: None,
             index: IndexBuilder::default(),
@@ -224,31 +222,12 @@ impl<'a> RunWriter<'a> {
             (superseded_bytes.min(change_bytes) * u64::from(byte_count)).div_ceil(change_bytes) as u32;
         self.directory.layers.push(Layer { name, byte_count, superseded_bytes });
         let bytes = Bytes::from(bytes);
-        self.start_upload(StoredObject { name, cacheable_bytes: byte_count }, bytes.clone())?;
+        self.uploads.start_upload(StoredObject { name, cacheable_bytes: byte_count }, bytes.clone())?;
         let storage = self.job.branch.get_storage();
         if storage.is_worth_caching(self.plan.input_bytes) {
             storage.cache_chunks(name.id, 0, &bytes);
         }
         Ok(())
-    }
-
-    fn start_upload(&mut self, object: StoredObject, bytes: Bytes) -> Result<()> {
-        self.wait_for_uploads(MAX_CONCURRENT_UPLOADS - 1)?;
-        let objects = self.job.objects.clone();
-        // Directories are small, and the job's result waits for them.
-        let permit = (object.cacheable_bytes > 0).then(|| self.job.reserve_upload(bytes.len())).transpose()?;
-        let upload = async move {
-            let _permit = permit;
-            retry_request(|| objects.upload_object(object, bytes.clone())).await
-        };
-        self.uploads.push_back(self.job.branch.get_storage().runtime.spawn(upload));
-        Ok(())
-    }
-
-    fn wait_for_uploads(&mut self, max_remaining: usize) -> Result<()> {
-        let count = self.uploads.len().saturating_sub(max_remaining);
-        let mut uploads = self.uploads.drain(..count);
-        uploads.try_for_each(|upload| self.job.block_on(async { upload.await.map_err(convert_join_error)? }))
     }
 
     /// Returns when all of the run's objects are stored.
@@ -257,8 +236,9 @@ impl<'a> RunWriter<'a> {
         self.directory.partitions.extend(self.reused_partitions.drain(..));
         self.directory.deletions = deletions;
         let name = self.job.branch.shard.generate_object_name(ObjectKind::Directory);
-        self.start_upload(StoredObject { name, cacheable_bytes: 0 }, Storage::encode_record(name, &self.directory)?)?;
-        self.wait_for_uploads(0)?;
+        self.uploads
+            .start_upload(StoredObject { name, cacheable_bytes: 0 }, Storage::encode_record(name, &self.directory)?)?;
+        let spooled_objects = self.uploads.finish_uploads()?;
         let RunPlan { start_lsn, end_lsn, tier, cleaned_pin_count, .. } = self.plan;
         let byte_count = self.directory.layers.iter().map(|layer| u64::from(layer.byte_count)).sum();
         let superseded_bytes = self.directory.layers.iter().map(|layer| u64::from(layer.superseded_bytes)).sum();
@@ -271,6 +251,6 @@ impl<'a> RunWriter<'a> {
             superseded_bytes,
             cleaned_pin_count,
         };
-        Ok(Run::new(self.job.branch.id, descriptor, Some(self.directory)))
+        Ok(Run::with_spooled_objects(self.job.branch.id, descriptor, Some(self.directory), spooled_objects))
     }
 }

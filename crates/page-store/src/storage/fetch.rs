@@ -58,31 +58,34 @@ impl Storage {
         self: &Arc<Self>,
         extents: &[Extent],
         class: ReadClass,
-    ) -> Result<Vec<Arc<T>>> {
+    ) -> Vec<Result<Arc<T>>> {
         let reads = if class == ReadClass::Background { &self.background_reads } else { &self.urgent_reads };
         let requests = self.start_requests(reads, extents);
         let mut sections = Vec::with_capacity(extents.len());
         for extent in extents {
-            let mut bytes = Vec::with_capacity(extent.range.len());
-            for chunk_index in get_chunk_indexes(&extent.range) {
-                let request = &requests[&(extent.object.id, chunk_index)];
-                let response = request.response.clone().await?;
-                let chunk = response.get(((chunk_index - request.first_chunk_index) * CHUNK_BYTES) as usize..);
-                // If the object is truncated, the section stays short and fails its checksum.
-                let part = chunk.and_then(|chunk| chunk.get(intersect_chunk(&extent.range, chunk_index)));
-                bytes.extend_from_slice(part.unwrap_or_default());
-            }
-            let section = self.decode_extent(extent, &bytes).inspect_err(|_| reads.forget_requests(extent))?;
-            sections.push(Arc::new(section));
+            let receive_section = async {
+                let mut bytes = Vec::with_capacity(extent.range.len());
+                for chunk_index in get_chunk_indexes(&extent.range) {
+                    let request = &requests[&(extent.object.id, chunk_index)];
+                    let response = request.response.clone().await?;
+                    let chunk = response.get(((chunk_index - request.first_chunk_index) * CHUNK_BYTES) as usize..);
+                    // If the object is truncated, the section stays short and fails its checksum.
+                    let part = chunk.and_then(|chunk| chunk.get(intersect_chunk(&extent.range, chunk_index)));
+                    bytes.extend_from_slice(part.unwrap_or_default());
+                }
+                self.decode_extent(extent, &bytes).map(Arc::new).inspect_err(|_| reads.forget_requests(extent))
+            };
+            sections.push(receive_section.await);
         }
-        Ok(sections)
+        sections
     }
 
     /// Returns sections for background work, from the caches or the object store, in no particular order.
     pub async fn load_sections<T: LayerSection>(self: &Arc<Self>, mut extents: Vec<Extent>) -> Result<Vec<Arc<T>>> {
         let mut sections = Vec::new();
         extents.retain(|extent| self.get_cached_section(extent).map(|section| sections.push(section)).is_none());
-        for (extent, section) in extents.iter().zip(self.fetch_sections::<T>(&extents, ReadClass::Background).await?) {
+        for (extent, section) in extents.iter().zip(self.fetch_sections::<T>(&extents, ReadClass::Background).await) {
+            let section = section?;
             self.cache_section(extent.get_address(), section.clone());
             sections.push(section);
         }

@@ -3,15 +3,15 @@
 mod disk_cache;
 mod fetch;
 mod memory_cache;
+mod spool;
 
 use std::collections::HashSet;
 use std::ops::Range;
-use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 use std::sync::Arc;
 
 use branchline_objects::classify_not_found;
-use branchline_types::{BranchId, Error, Result, ShardId};
+use branchline_types::{BranchId, Error, ErrorKind, Result, ShardId};
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use object_store::path::Path;
@@ -25,6 +25,8 @@ use self::disk_cache::DiskCache;
 use self::fetch::{ChunkReads, MAX_BACKGROUND_CHUNKS, MAX_URGENT_CHUNKS};
 pub(crate) use self::memory_cache::{LayerSection, Weighted};
 use self::memory_cache::{MemoryCache, create_memory_cache};
+pub(crate) use self::spool::SpooledObject;
+use self::spool::{Spool, read_file_range};
 use crate::Config;
 use crate::config::MEGABYTE;
 use crate::format::block::Block;
@@ -33,6 +35,8 @@ use crate::format::object_name::{ObjectName, get_layer_prefix};
 use crate::format::section::{SectionAddress, append_record, decode_record, decode_section};
 use crate::metrics::Metrics;
 use crate::read::{CachedValue, ValueKey};
+
+const MAX_SUSPECT_OBJECTS: usize = 16_384;
 
 /// A byte range of a layer.
 #[derive(Clone, Debug)]
@@ -62,6 +66,9 @@ pub(crate) struct Storage {
     blocks: MemoryCache<SectionAddress, Block>,
     pub values: MemoryCache<ValueKey, CachedValue>,
     disk_cache: DiskCache,
+    pub spool: Arc<Spool>,
+    /// The identifiers of objects that were missing or failed verification, until a repair finds them intact.
+    pub suspect_objects: quick_cache::sync::Cache<u128, ()>,
     /// The root of `objects`, if they are local files. Readers then use them like the disk cache.
     pub object_directory: Option<PathBuf>,
     urgent_reads: Arc<ChunkReads>,
@@ -83,6 +90,8 @@ impl Storage {
             blocks: create_memory_cache(memory_bytes / 8 * 3),
             values: create_memory_cache(memory_bytes / 8 * 3),
             disk_cache: DiskCache::create_cache(cache_directory, config.disk_cache_mb.saturating_mul(MEGABYTE))?,
+            spool: Spool::create_spool(cache_directory, config.spool_mb.map(|size| size.saturating_mul(MEGABYTE)))?,
+            suspect_objects: quick_cache::sync::Cache::new(MAX_SUSPECT_OBJECTS),
             object_directory: None,
             urgent_reads: ChunkReads::new(MAX_URGENT_CHUNKS),
             background_reads: ChunkReads::new(MAX_BACKGROUND_CHUNKS),
@@ -101,14 +110,11 @@ impl Storage {
         })
     }
 
-    fn read_disk_extent(&self, extent: &Extent) -> Option<Vec<u8>> {
-        let Some(directory) = &self.object_directory else {
-            return self.disk_cache.read_range(extent.object.id, &extent.range);
-        };
-        let file = std::fs::File::open(directory.join(extent.object.get_path(extent.branch).as_ref())).ok()?;
-        let mut bytes = vec![0; extent.range.len()];
-        file.read_exact_at(&mut bytes, extent.range.start.into()).ok()?;
-        Some(bytes)
+    pub fn read_disk_extent(&self, Extent { branch, object, range }: &Extent) -> Option<Vec<u8>> {
+        match &self.object_directory {
+            Some(directory) => read_file_range(&directory.join(object.get_path(*branch).as_ref()), range),
+            None => self.spool.read_range(object.id, range).or_else(|| self.disk_cache.read_range(object.id, range)),
+        }
     }
 
     pub fn read_disk_section<T: LayerSection>(&self, extent: &Extent) -> Option<Arc<T>> {
@@ -116,6 +122,13 @@ impl Storage {
         self.metrics.disk_cache_reads.inc();
         let section = self.decode_extent(extent, &bytes).map(Arc::new);
         section.inspect_err(|error| tracing::warn!(%error, "ignoring the disk cache's copy")).ok()
+    }
+
+    /// Marks the object for a repair if `error` shows damage.
+    pub fn record_damage(&self, name: ObjectName, error: &Error) {
+        if error.kind == ErrorKind::Corruption {
+            self.suspect_objects.insert(name.id, ());
+        }
     }
 
     pub fn cache_section<T: LayerSection>(&self, address: SectionAddress, section: Arc<T>) {
@@ -127,6 +140,7 @@ impl Storage {
         let address = extent.get_address();
         decode_section(address, bytes).and_then(|contents| T::decode_contents(address, contents)).map_err(|error| {
             self.metrics.damaged_sections.inc();
+            self.record_damage(extent.object, &error);
             self.disk_cache.evict_range(extent.object.id, &extent.range);
             error.add_context(format_args!("{} at offset {}", extent.object.get_path(extent.branch), address.offset))
         })
@@ -154,7 +168,8 @@ impl Storage {
     /// Bypasses the caches. The result is shorter than the extent if the object is truncated.
     pub async fn read_stored_extent(&self, extent: &Extent) -> Result<Bytes> {
         let range = extent.range.start.into()..extent.range.end.into();
-        self.read_object(&extent.object.get_path(extent.branch), Some(range)).await
+        let result = self.read_object(&extent.object.get_path(extent.branch), Some(range)).await;
+        result.inspect_err(|error| self.record_damage(extent.object, error))
     }
 
     /// Reads an extent that is needed once: it uses the disk cache, but does not fill it.

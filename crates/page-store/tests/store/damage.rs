@@ -4,7 +4,7 @@ use std::os::fd::{FromRawFd, OwnedFd, RawFd};
 use std::path::PathBuf;
 
 use branchline_page_store::ValueKind::{Delta, Image};
-use branchline_page_store::{CleanupEffort, Config, WriteBatch};
+use branchline_page_store::{Branch, CleanupEffort, Config, Rebuild, WriteBatch};
 use branchline_types::{BranchId, ErrorKind, Lsn, PAGE_SIZE};
 use object_store::ObjectStoreExt;
 use object_store::path::Path;
@@ -35,6 +35,52 @@ async fn damage_object(cluster: &Cluster, path: &Path, other_path: &Path, damage
     cluster.objects.put(path, bytes.into()).await.unwrap();
 }
 
+async fn begin_only_rebuild(branch: &Branch) -> Rebuild {
+    let damages = list_damages(branch).await;
+    assert_eq!(damages.len(), 1);
+    branch.begin_rebuild(&damages[0]).unwrap()
+}
+
+#[tokio::test]
+async fn a_cold_read_needs_no_damaged_object_below_its_image() {
+    for extension in ["layer", "run"] {
+        let (cluster, config) = (Cluster::default(), Config::default());
+        let (_node, root) = cluster.start_root(&config).await;
+        flush_blocks(&root, 0..200, Image, 100).await;
+        let object = cluster.list_objects(ROOT, extension).await.remove(0);
+        flush_blocks(&root, 50..60, Image, 100).await;
+        let lsn = flush_blocks(&root, 0..200, Delta, 10).await;
+        let expected = read_blocks(&root, 50..60, lsn).await;
+        cluster.objects.delete(&object.location).await.unwrap();
+        let (node, root) = cluster.start_root(&config).await;
+        assert_eq!(read_blocks(&root, 50..60, lsn).await, expected);
+        assert_eq!(node.shard.receive_damage_report().await, ROOT);
+        assert_eq!(root.find_damage().await.unwrap().len(), 1);
+        assert_eq!(read_blocks(&root, 60..61, lsn).await.unwrap_err().kind, ErrorKind::Corruption);
+    }
+}
+
+#[tokio::test]
+async fn lost_objects_are_restored_from_the_caches_only_if_those_are_intact() {
+    for is_cache_intact in [true, false] {
+        let (cluster, config) = (Cluster::default(), Config::default());
+        let (node, root) = cluster.start_root(&config).await;
+        let lsn = flush_blocks(&root, 0..200, Image, 1000).await;
+        let expected = read_blocks(&root, 0..200, lsn).await;
+        for extension in ["layer", "run"] {
+            cluster.objects.delete(&cluster.list_objects(ROOT, extension).await[0].location).await.unwrap();
+        }
+        if !is_cache_intact {
+            let cache_file = std::fs::File::options().write(true).open(find_cache_file(&node)).unwrap();
+            std::os::unix::fs::FileExt::write_all_at(&cache_file, &[0xAB; 16], 100_000).unwrap();
+        }
+        assert_eq!(root.restore_from_cache(&list_damages(&root).await[0]).await, Ok(is_cache_intact));
+        assert_eq!(cluster.list_objects(ROOT, "layer").await.len(), usize::from(is_cache_intact));
+        let (_node, root) = cluster.start_root(&config).await;
+        assert_eq!(read_blocks(&root, 0..200, lsn).await == expected, is_cache_intact);
+    }
+}
+
 #[tokio::test]
 async fn a_damaged_run_is_never_served_and_is_rebuilt_from_the_last_good_state() {
     for (extension, damage) in
@@ -58,21 +104,27 @@ async fn a_damaged_run_is_never_served_and_is_rebuilt_from_the_last_good_state()
         assert!(error.message.contains(object.location.as_ref()), "{error}");
         assert_eq!(root.clean_history(lsn, &[], CleanupEffort::Full).await.unwrap_err().kind, ErrorKind::Corruption);
 
-        let find_damage = async || root.find_damage().await.unwrap().unwrap();
-        assert_eq!(
-            root.discard_damage(find_damage().await, good_lsn + 1).await.unwrap_err().kind,
-            ErrorKind::Corruption
-        );
-        assert_eq!(root.get_last_lsn(), lsn, "nothing is discarded without the WAL to replace it");
         let child = node.shard.open_branch(BranchId::new(DATABASE, 1), &[build_fork_point(ROOT, lsn)]).await.unwrap();
+        let incomplete_rebuild = begin_only_rebuild(&root).await;
+        flush_blocks(incomplete_rebuild.get_branch(), 0..100, Delta, 1000).await;
+        assert_eq!(incomplete_rebuild.finish_rebuild().await.unwrap_err().kind, ErrorKind::InvalidInput);
+
+        let rebuild = begin_only_rebuild(&root).await;
+        assert_eq!(rebuild.get_branch().get_last_lsn(), good_lsn);
+        flush_blocks(rebuild.get_branch(), 0..100, Delta, 1000).await;
         assert!(child.has_reached_lsn(lsn));
-        assert_eq!(root.discard_damage(find_damage().await, good_lsn).await, Ok(Some(good_lsn)));
-        assert!(!child.has_reached_lsn(lsn));
-        assert_eq!(root.get_durable_lsn(), good_lsn);
-        write_blocks(&root, 0..200, Delta, 1000);
-        flush_blocks(&root, 0..200, Delta, 10).await;
-        root.remove_orphans().await.unwrap();
-        assert_eq!(cluster.count_layer_bytes(ROOT).await, root.get_statistics().stored_bytes);
+        assert_eq!((root.get_last_lsn(), root.get_durable_lsn()), (lsn, lsn));
+        let later_lsn = flush_blocks(&root, 200..210, Image, 10).await;
+        read_blocks(&root, 200..210, later_lsn).await.unwrap();
+        assert_eq!(root.remove_orphans().await, Ok(0));
+        write_blocks(rebuild.get_branch(), 100..200, Delta, 1000);
+        assert_eq!(rebuild.finish_rebuild().await, Ok(true));
+        assert_eq!(read_blocks(&child, 0..200, lsn).await, expected);
+        wait_until("only current layers remain", async || {
+            root.remove_orphans().await.unwrap();
+            cluster.count_layer_bytes(ROOT).await == root.get_statistics().stored_bytes
+        })
+        .await;
         let (_node, root) = cluster.start_root(&config).await;
         assert_eq!(read_blocks(&root, 0..200, lsn).await, expected);
     }
@@ -84,7 +136,7 @@ async fn a_compaction_reports_damage_and_blocks_no_cleanup() {
     let mut config = Config::default();
     config.tuning.fan_in = 3;
     let (_node, root) = cluster.start_root(&config).await;
-    let good_lsn = flush_blocks(&root, 0..200, Image, 1000).await;
+    flush_blocks(&root, 0..200, Image, 1000).await;
     let good_object = cluster.list_objects(ROOT, "layer").await.remove(0);
     flush_blocks(&root, 0..200, Image, 1000).await;
     let object = cluster.list_objects(ROOT, "layer").await.into_iter().find(|object| *object != good_object).unwrap();
@@ -95,7 +147,9 @@ async fn a_compaction_reports_damage_and_blocks_no_cleanup() {
     let repair = async {
         assert_eq!(node.shard.receive_damage_report().await, ROOT);
         assert_eq!(root.clean_history(lsn, &[], CleanupEffort::Full).await.unwrap_err().kind, ErrorKind::Corruption);
-        root.discard_damage(root.find_damage().await.unwrap().unwrap(), good_lsn).await.unwrap();
+        let rebuild = begin_only_rebuild(&root).await;
+        write_blocks(rebuild.get_branch(), 0..200, Image, 1000);
+        assert_eq!(rebuild.finish_rebuild().await, Ok(true));
         let lsn = flush_blocks(&root, 0..200, Image, 1000).await;
         root.clean_history(lsn, &[], CleanupEffort::Full).await.unwrap();
     };
@@ -122,18 +176,23 @@ async fn values_that_were_cached_before_a_rebuild_do_not_affect_it() {
     let mut config = Config::default();
     config.tuning.image_threshold_bytes = 3000;
     let (_node, root) = cluster.start_root(&config).await;
-    let good_lsn = flush_blocks(&root, 0..1, Image, 10).await;
+    flush_blocks(&root, 0..1, Image, 10).await;
     let good_object = cluster.list_objects(ROOT, "layer").await.remove(0);
-    flush_blocks(&root, 0..1, Delta, 2000).await;
-    let lsn = write_blocks(&root, 0..1, Delta, 2000);
+    // The second delta is due for an image, which ingest builds from a read at that delta's LSN. The short deltas make
+    // a read cache its value.
+    let write_deltas = |branch: &Branch| {
+        let lengths = [2000, 2000].into_iter().chain([10; 20]);
+        lengths.map(|length| write_blocks(branch, 0..1, Delta, length)).max().unwrap()
+    };
+    let lsn = write_deltas(&root);
     let expected = read_blocks(&root, 0..1, lsn).await;
+    root.flush_changes().await.unwrap();
     for object in cluster.list_objects(ROOT, "layer").await.into_iter().filter(|object| *object != good_object) {
         cluster.objects.delete(&object.location).await.unwrap();
     }
-    root.discard_damage(root.find_damage().await.unwrap().unwrap(), good_lsn).await.unwrap();
-    // In one memory layer, the second delta is due for an image, which ingest builds from a read at that delta's LSN.
-    write_blocks(&root, 0..1, Delta, 2000);
-    flush_blocks(&root, 0..1, Delta, 2000).await;
+    let rebuild = begin_only_rebuild(&root).await;
+    write_deltas(rebuild.get_branch());
+    assert_eq!(rebuild.finish_rebuild().await, Ok(true));
     let (_node, root) = cluster.start_root(&config).await;
     assert_eq!(read_blocks(&root, 0..1, lsn).await, expected);
 }

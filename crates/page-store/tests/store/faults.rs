@@ -56,7 +56,7 @@ async fn a_stale_owner_deletes_nothing_that_its_successor_needs() {
     assert_eq!(cluster.count_layer_bytes(ROOT).await, root.get_statistics().stored_bytes);
     let (_node, root) = cluster.start_root(&config).await;
     assert_eq!(read_blocks(&root, 0..10, lsn).await, expected);
-    assert!(root.find_damage().await.unwrap().is_none());
+    assert!(list_damages(&root).await.is_empty());
 }
 
 #[tokio::test]

@@ -7,4 +7,5 @@ mod fixture;
 mod link;
 mod model;
 mod reads;
+mod spool;
 mod support;

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use branchline_page_store::memory_registry::MemoryRegistry;
 use branchline_page_store::{
-    Branch, CachedRead, Config, Materializer, PageStore, ReadClass, Shard, Value, ValueKind, WriteBatch,
+    Branch, CachedRead, Config, Damage, Materializer, PageStore, ReadClass, Shard, Value, ValueKind, WriteBatch,
 };
 use branchline_types::{
     BranchId, DatabaseId, Error, ForkPoint, Key, KeyKind, LogPosition, Lsn, Result, ShardFilter, ShardId,
@@ -129,6 +129,11 @@ pub async fn flush_blocks(branch: &Branch, blocks: Range<u32>, kind: ValueKind, 
 
 pub async fn read_blocks(branch: &Branch, blocks: Range<u32>, lsn: Lsn) -> Result<Vec<Option<Value>>> {
     branch.read_values(&Vec::from_iter(blocks.map(|block| build_key(1, block))), lsn, ReadClass::Demand).await
+}
+
+pub async fn list_damages(branch: &Branch) -> Vec<Damage> {
+    branch.verify_layers().await.unwrap();
+    branch.find_damage().await.unwrap()
 }
 
 pub fn is_block_cached(branch: &Branch, block: u32, lsn: Lsn) -> bool {

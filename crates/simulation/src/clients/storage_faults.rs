@@ -31,6 +31,8 @@ pub enum StorageFault {
     NotFound,
     /// The newest layers vanish and return, so that repairs race with cleanup.
     HiddenLayers,
+    /// Flushes go to the spools, which page servers lose as they restart. No read may report corruption.
+    SpooledLayers,
     /// The backup lags, then all nodes stop and etcd is restored.
     MetadataLoss,
 }
@@ -55,10 +57,14 @@ impl Clients {
         let newest_layers = layers.into_iter().rev().take(rand::random_range(1..=6));
         self.set_object_fault(Some(ObjectFault::HiddenObjects(newest_layers.map(|object| object.location).collect())));
         // Its caches would hide the fault.
+        self.restart_page_server();
+        Ok(())
+    }
+
+    fn restart_page_server(&self) {
         let host = choose_value(&list_hosts(NodeRole::PageServer));
         self.cluster.kill_node(host);
         self.cluster.start_node(host);
-        Ok(())
     }
 
     /// Replaces etcd's contents in one transaction, so that the oracle sees no deletion of a restored record.
@@ -129,6 +135,13 @@ impl Clients {
                     let hide_layers = async || self.hide_newest_layers().await.expect("the listing has no faults");
                     tokio::join!(
                         repeat_until(Instant::now() + PHASE_DURATION, 8000, hide_layers),
+                        self.run_workload_phase(fault)
+                    );
+                }
+                StorageFault::SpooledLayers => {
+                    self.set_object_fault(Some(ObjectFault::FailingLayerUploads));
+                    tokio::join!(
+                        repeat_until(Instant::now() + PHASE_DURATION, 16_000, async || self.restart_page_server()),
                         self.run_workload_phase(fault)
                     );
                 }

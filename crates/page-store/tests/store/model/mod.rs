@@ -6,6 +6,7 @@
 
 mod reference;
 mod server;
+mod storage_faults;
 mod workload;
 
 use std::collections::BTreeMap;
@@ -20,7 +21,7 @@ use branchline_page_store::{Branch, CleanupEffort, ReadClass, Value};
 use branchline_types::{
     BranchId, Error, ErrorKind, ForkPoint, HashRange, Key, Lsn, Result, ShardFilter, ShardId, StripeSize, Timestamp,
 };
-use futures::{StreamExt, stream};
+use futures::{FutureExt, StreamExt, stream};
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
@@ -418,24 +419,32 @@ async fn run_model(seed: u64, defect: Option<Defect>) -> Result<()> {
 }
 
 /// Returns the first seed that fails.
-async fn find_failure(seeds: Range<u64>, defect: Option<Defect>) -> Option<(u64, Error)> {
+async fn find_failure<F: Future<Output = Result<()>> + Send + 'static>(
+    seeds: Range<u64>,
+    run_seed: impl Fn(u64) -> F,
+) -> Option<(u64, Error)> {
     let runs =
-        stream::iter(seeds).map(|seed| tokio::spawn(async move { Some((seed, run_model(seed, defect).await.err()?)) }));
+        stream::iter(seeds).map(|seed| tokio::spawn(run_seed(seed).map(move |result| Some((seed, result.err()?)))));
     std::pin::pin!(runs.buffered(4).filter_map(|result| async { result.unwrap() })).next().await
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn every_retained_lsn_reads_like_the_reference_model() {
+    assert_eq!(find_failure(get_seeds(), |seed| run_model(seed, None)).await, None);
+}
+
+fn get_seeds() -> Range<u64> {
     let seeds = std::env::var("BRANCHLINE_MODEL_SEEDS").unwrap_or_else(|_| "0..16".into());
     let (first, end) = seeds.split_once("..").expect("BRANCHLINE_MODEL_SEEDS is FIRST..END");
-    assert_eq!(find_failure(first.parse().unwrap()..end.parse().unwrap(), None).await, None);
+    first.parse().unwrap()..end.parse().unwrap()
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn the_model_catches_a_removed_pin_check() {
     for defect in [Defect::UncheckedPin, Defect::IgnoredPins] {
-        let (seed, error) =
-            find_failure(0..200, Some(defect)).await.unwrap_or_else(|| panic!("{defect:?} went unnoticed"));
+        let (seed, error) = find_failure(0..200, |seed| run_model(seed, Some(defect)))
+            .await
+            .unwrap_or_else(|| panic!("{defect:?} went unnoticed"));
         assert_eq!(error.kind, ErrorKind::Refused, "{defect:?} with seed {seed}: {error}");
     }
 }

@@ -34,12 +34,16 @@ impl Server {
 
     async fn ingest_branch(&self, id: BranchId, log: &BranchLog, end_lsn: Lsn) -> Result<Branch> {
         let branch = self.node.shard.open_branch(id, &log.ancestry).await?;
+        self.ingest_records(&branch, log, end_lsn).await.map(|()| branch)
+    }
+
+    pub async fn ingest_records(&self, branch: &Branch, log: &BranchLog, end_lsn: Lsn) -> Result<()> {
         let last_lsn = branch.get_last_lsn();
         let mut batch = WriteBatch::default();
         let mut records = log.records.range((Excluded(last_lsn), Included(end_lsn.max(last_lsn)))).peekable();
         while let Some((&lsn, record)) = records.next() {
             if record.is_bulk_load {
-                self.load_record(&branch, lsn, record).await?;
+                self.load_record(branch, lsn, record).await?;
                 continue;
             }
             self.add_changes(&mut batch, lsn, record);
@@ -49,7 +53,7 @@ impl Server {
                 batch.clear();
             }
         }
-        Ok(branch)
+        Ok(())
     }
 
     fn add_changes(&self, batch: &mut WriteBatch, lsn: Lsn, record: &LogRecord) {

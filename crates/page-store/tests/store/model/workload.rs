@@ -23,6 +23,7 @@ pub fn generate_config(random: &mut SmallRng) -> Config {
         memory_layer_limit_mb: 1,
         memory_cache_mb: choose(&[0, 1, 64]) as u64,
         disk_cache_mb: choose(&[0, 1, 64]) as u64,
+        spool_mb: None,
         upload_mb_per_second: choose(&[0, 32]) as u32,
         compact_with_zstd: choose(&[0, 1]) == 1,
         tuning: Tuning {
