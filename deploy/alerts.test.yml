@@ -11,6 +11,8 @@ tests:
       - { series: branchline_log_degraded_epochs, values: 0x9 1x90 }
       - { series: branchline_log_journal_bytes, values: 10x9 60x90 }
       - { series: branchline_log_max_journal_bytes, values: 100x100 }
+      - { series: branchline_log_journal_remaining_seconds, values: 604800x9 3000x90 }
+      - { series: branchline_page_store_spool_bytes, values: 0x9 1000x90 }
       - { series: branchline_backpressure_seconds_total, values: 0x9 30+30x90 }
       - { series: branchline_page_server_stopped_ingests, values: 0x9 1x90 }
       - { series: branchline_page_server_failed_cleanups_total, values: 0x9 1+1x90 }
@@ -33,6 +35,8 @@ tests:
           - { labels: '{alertname="EndpointUnavailable"}', value: 1 }
           - { labels: '{alertname="EtcdNearQuota"}', value: 1 }
           - { labels: '{alertname="EtcdRefusesWrites"}', value: 1 }
+          - { labels: '{alertname="JournalFilling"}', value: 1 }
+          - { labels: '{alertname="LayerUploadsWaiting"}', value: 1 }
           - { labels: '{alertname="LogRedundancyReduced"}', value: 1 }
           - { labels: '{alertname="NodeUnreachable"}', value: 1 }
           - { labels: '{alertname="RestoresAtRisk"}', value: 1 }

@@ -34,6 +34,14 @@ groups:
         expr: branchline_log_journal_bytes > 0.5 * branchline_log_max_journal_bytes
         for: 1m
         labels: { severity: page }
+      - alert: JournalFilling
+        expr: branchline_log_journal_remaining_seconds < 3600
+        for: 5m
+        labels: { severity: page }
+      - alert: LayerUploadsWaiting
+        expr: branchline_page_store_spool_bytes > 0
+        for: 15m
+        labels: { severity: ticket }
       - alert: WritesThrottled
         expr: rate(branchline_backpressure_seconds_total[5m]) > 0.1
         for: 5m

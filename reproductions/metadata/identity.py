@@ -224,8 +224,7 @@ def check_stopped_cluster_moves_to_copy_of_its_bucket(context):
 def check_move_of_bucket_omits_no_upload_from_before_the_controllers_start(context):
     """The cluster moves to a copy of its bucket. The page servers run before the controller, and restart after it.
 
-    Trigger: at first they have the previous name, and store layers. Control: they have the new one. A controller that
-    asks for a new copy is correct.
+    Trigger: at first they have the previous name, and flush layers. Control: they have the new one.
     """
     cluster, uri = start_database(context)
     # The page servers ingest the last commits again, and flush them within minutes.
@@ -239,23 +238,20 @@ def check_move_of_bucket_omits_no_upload_from_before_the_controllers_start(conte
             for name in cluster.list_nodes(role):
                 cluster.start_node(name)
 
-    def list_omitted_manifests():
-        paths = [path.relative_to(buckets / "branchline") for path in buckets.glob("branchline/**/layers/*.manifest")]
+    def list_omitted_objects():
+        paths = [path.relative_to(buckets / "branchline") for path in buckets.glob("branchline/**/layers/*")]
         return [path.name for path in paths if not (buckets / "staging" / path).exists()]
+
+    def has_refused_flush():
+        return any("not verified yet" in read_node_log(cluster, name) for name in cluster.list_nodes("page-server"))
 
     start_nodes(configuration, "etcd", "object-store", "log-server")
     start_nodes(previous_configuration if context.should_inject_fault else configuration, "page-server")
     if context.should_inject_fault:
-        require_condition(wait_until(list_omitted_manifests, 300), "the page servers have stored no manifest")
+        require_condition(wait_until(lambda: list_omitted_objects() or has_refused_flush(), 300), "no flush began")
     kill_nodes_together(cluster, cluster.list_nodes("log-server", "page-server"))
+    assert_equal("objects that the copy lacks", list_omitted_objects(), [])
     start_nodes(configuration, "controller")
-    if context.should_inject_fault:
-        has_refused = wait_until(lambda: "copy all objects" in read_node_log(cluster, "controller-1"), 30)
-        assert_true(has_refused, f"the controller uses a copy that lacks {list_omitted_manifests()}")
-        kill_nodes_together(cluster, cluster.list_nodes("object-store", "controller"))
-        shutil.rmtree(buckets / "staging")
-        shutil.move(buckets / "branchline", buckets / "staging")
-        start_nodes(configuration, "object-store", "controller")
     start_nodes(configuration, "log-server", "page-server", "compute-agent", "gateway")
     assert_equal("rows", wait_for_query(uri, COUNT_ORDERS, 60), [(1000,)])
 
@@ -665,6 +661,50 @@ def check_rebooted_host_does_not_end_its_paused_replacement(context):
     has_exited = wait_until(lambda: not is_running(replacement), 5)
     is_locked_out = (cluster.directory / "nodes" / "replacement" / "replaced").exists()
     assert_true(not has_exited, f"the new host's agent: {has_exited=} {is_locked_out=}")
+
+
+def get_secret_line(cluster):
+    return re.search(r"(?m)^cluster_secret.*", cluster.configuration_path.read_text())[0]
+
+
+@define_case(timeout_seconds=240)
+def check_log_servers_keep_their_journals_in_restored_copy_with_same_secret(context):
+    """Trigger: a second cluster with the same cluster_secret is restored from a copy of the bucket, and the log servers
+    run for 12 s with that cluster's file.
+
+    Control: they run with their own file. A log server that refuses to start is correct too.
+    """
+    cluster, _ = start_database(context)
+    cluster.require_command("gc", "shop")
+    cluster.require_command("cluster", "down")
+    copy = start_second_cluster(context)
+    copy.require_command("cluster", "down")
+    for name in copy.get_node_statuses():
+        shutil.rmtree(copy.get_data_directory(name))
+    shutil.copytree(cluster.get_data_directory("object-store-1"), copy.get_data_directory("object-store-1"))
+    for name in ("etcd-1", "object-store-1"):
+        copy.start_node(name)
+    copy_path = cluster.directory / "copy.toml"
+    copy_path.write_text(replace_configuration(copy, get_secret_line(copy), get_secret_line(cluster)))
+    copy.require_command("metadata", "restore", "--config", copy_path)
+    cluster.require_command("cluster", "up")
+    cluster.require_command("branch", "create", "shop/child")
+    uri = cluster.get_uri("shop/child")
+    run_query(uri, FILL_JOURNAL_SEGMENTS, INSERT_ORDERS, FILL_JOURNAL_SEGMENTS.replace("14", "9"))
+    kill_nodes_together(cluster, cluster.list_nodes(*SERVICE_ROLES))
+    path = copy_path if context.should_inject_fault else cluster.configuration_path
+    processes = [
+        start_extra_node(context, cluster, "log-server", name, FIRST_PROXY_PORT + 2 * index, name, path)
+        for index, name in enumerate(cluster.list_nodes("log-server"))
+    ]
+    time.sleep(12)
+    for process in processes:
+        stop_extra_node(process)
+    # A refusal to return to the first cluster is lifted as docs/operations.md describes.
+    for name in cluster.list_nodes("log-server"):
+        (cluster.get_data_directory(name) / "etcd-position").unlink(missing_ok=True)
+    cluster.require_command("cluster", "up")
+    assert_equal("rows with the correct configuration", wait_for_query(uri, COUNT_ORDERS, 30), [(2000,)])
 
 
 @define_case(timeout_seconds=200)
