@@ -41,8 +41,8 @@ current operation, whose steps act once. No claim is written, which saves an etc
 An operation makes one attempt. After `Unavailable` the command submits it again, at the end of the queue, so a failing move never blocks the
 forced one that repairs it. Another change can then run between a restore's two endpoints; the retry detects that and fails.
 
-An operation older than 5 minutes neither starts nor resumes. Otherwise a controller that returns after hours, or a restored
-metadata backup, would move production long after the operator saw the command fail.
+An operation older than 5 minutes neither starts nor resumes. Otherwise a controller that returns after hours would move
+production long after the operator saw the command fail. `metadata restore` omits all operations for the same reason.
 
 A term ends only when etcd names another leader. Ending it with the 2 s lease would interrupt a swap in each short outage of etcd.
 

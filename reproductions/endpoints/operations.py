@@ -1,5 +1,6 @@
 """The order of a database's route changes, and operations whose command or controller fails."""
 
+import random
 import time
 
 from reproductions.harness import (
@@ -21,6 +22,7 @@ from reproductions.support.databases import (
     TWO_CONTROLLER_FLAGS,
 )
 from reproductions.support.moves import has_writes_move_begun
+from reproductions.support.nodes import pause_processes
 from reproductions.support.sessions import Database
 
 
@@ -118,3 +120,34 @@ def check_swap_completes_without_its_command_and_controller(context):
     has_switched = wait_until(lambda: (cluster.get_compute("shop") or {}).get("pid", old_pid) != old_pid, 60)
     assert_true(has_switched, "the old server stays")
     assert_equal("row count on the open connection", run_statement(blocker, COUNT_ORDERS), [(1,)])
+
+
+@define_case(timeout_seconds=400)
+def check_concurrent_restores_form_one_chain_across_controller_faults(context):
+    """Each restore of the present forks the previous one's branch, as it would in any serial order.
+
+    Trigger: in each round, the leader is paused or killed after a seeded delay. Control: no fault.
+    """
+    cluster, generator, names = Database(context, cluster_flags=TWO_CONTROLLER_FLAGS).cluster, random.Random(1), []
+    for round_index in range(4):
+        names += [f"round{round_index}-{index}" for index in range(3)]
+        arguments = ("restore", "shop", "--at=now", "--route=reads,writes", "--name")
+        futures = [start_thread(cluster.run_command, *arguments, name) for name in names[-3:]]
+        time.sleep(generator.uniform(0, 1))
+        # Each fault makes the other controller the leader.
+        controller, should_kill = f"controller-{round_index % 2 + 1}", context.should_inject_fault and round_index < 2
+        if should_kill:
+            cluster.kill_node(controller)
+        should_pause = context.should_inject_fault and not should_kill
+        with pause_processes(cluster.list_processes(controller) if should_pause else []):
+            results = [future.result() for future in futures]
+        if should_kill:
+            cluster.start_node(controller)
+        assert_true(all(result.exit_code == 0 for result in results), f"{round_index=}: {list(map(str, results))}")
+    parents = {branch["name"]: branch["parent"] for branch in cluster.require_command("branch", "list", "shop")}
+    routes = list_routes(cluster)
+    assert_equal("branch of reads", routes["reads"], routes["writes"])
+    chain = [routes["writes"]]
+    while parent := parents[chain[-1]]:
+        chain.append(parent)
+    assert_equal("ancestors of writes", sorted(chain), ["main", *names])

@@ -14,7 +14,7 @@ use branchline_types::{BranchId, DatabaseId, Error, ErrorKind, Lsn, Result, Tabl
 
 use crate::api::{CommitRateChart, History, HistoryChange, HistoryEntry, HistoryQuery, HistoryRun};
 use crate::controller::{Controller, retry_until_timeout};
-use crate::targets;
+use crate::{names, targets};
 
 const DEFAULT_LIMIT: usize = 50;
 pub const MAX_LIMIT: usize = 1000;
@@ -91,14 +91,14 @@ pub async fn search_history(
         let page = call_first_shard(controller, database.id, &summary_search).await?;
         match merge_entries(page.commits, page.runs).pop() {
             Some((commit, run)) => transactions.push(convert_commit(
-                branch,
+                get_origin_name(controller, branch, end.lsn),
                 NotableCommit { commit_time: end.commit_time, ..commit },
                 run,
                 xid,
             )),
             None if search.table.is_some() => {}
             None => transactions.push(HistoryEntry {
-                branch: branch.name.clone(),
+                branch: get_origin_name(controller, branch, end.lsn),
                 commit_time: end.commit_time,
                 xid,
                 lsn: end.lsn,
@@ -140,7 +140,9 @@ async fn convert_entries(
     entries: Vec<(NotableCommit, Option<HistoryRun>)>,
 ) -> Result<Vec<HistoryEntry>> {
     let xids = widen_xids(controller, entries.iter().map(|(commit, _)| locate_xid(branch, commit)).collect()).await?;
-    Ok(std::iter::zip(entries, xids).map(|((commit, run), xid)| convert_commit(branch, commit, run, xid)).collect())
+    Ok(std::iter::zip(entries, xids)
+        .map(|((commit, run), xid)| convert_commit(get_origin_name(controller, branch, commit.lsn), commit, run, xid))
+        .collect())
 }
 
 /// Returns the commits and the runs' first commits, newest first.
@@ -152,6 +154,11 @@ fn merge_entries(commits: Vec<NotableCommit>, runs: Vec<BatchRun>) -> Vec<(Notab
         commits.into_iter().map(|commit| (commit, None)).chain(runs.into_iter().map(split_run)).collect();
     entries.sort_by_key(|(commit, _)| std::cmp::Reverse(commit.lsn));
     entries
+}
+
+/// Returns the name of `branch` or of its ancestor, whichever has made the commit that ends at `lsn`.
+fn get_origin_name(controller: &Controller, branch: &BranchRecord, lsn: Lsn) -> String {
+    branch.find_fork_after(lsn).map_or(branch.name.clone(), |fork| names::get_branch_name(controller, fork.branch))
 }
 
 fn locate_xid(branch: &BranchRecord, commit: &NotableCommit) -> LoggedXid {
@@ -206,7 +213,7 @@ pub async fn call_first_shard<C: Call>(controller: &Controller, database: Databa
 }
 
 fn convert_commit(
-    branch: &BranchRecord,
+    branch: String,
     NotableCommit { commit_time, lsn, summary, .. }: NotableCommit,
     run: Option<HistoryRun>,
     xid: u64,
@@ -216,7 +223,7 @@ fn convert_commit(
         HistoryChange { action, table, row_count: row_count.filter(|_| previous_value.is_none()), previous_value }
     };
     HistoryEntry {
-        branch: branch.name.clone(),
+        branch,
         commit_time,
         xid,
         lsn,

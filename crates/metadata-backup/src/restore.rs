@@ -95,6 +95,9 @@ impl MetadataSnapshot {
         let mut unknown_records = BTreeMap::new();
         update_records(&mut backup, &mut unknown_records, |log: &mut LogRecord| log.may_lack_epochs = true);
         update_records(&mut backup, &mut unknown_records, ArchivingRecord::skip_lost_timelines);
+        // An operation can have failed after the backup, and must not act once its command has reported that.
+        let operation_prefix = format!("{KEY_ROOT}{}/", branchline_metadata::records::OPERATIONS_TABLE);
+        backup.entries.retain(|key, _| !key.starts_with(&operation_prefix));
         // The backup can lack the protection or the endpoint that has kept a branch from expiring.
         let min_expiry = Timestamp::now() + UNDO_WINDOW;
         update_records(&mut backup, &mut unknown_records, |branch: &mut BranchRecord| {

@@ -76,7 +76,7 @@ impl<R> Deref for Versioned<R> {
 /// Implements [`Record`]: `define_record!(Type, "table", KeyType, |record| record.key)`.
 #[macro_export]
 macro_rules! define_record {
-    ($record:ty, $table:literal, $key:ty, |$value:ident| $get_key:expr) => {
+    ($record:ty, $table:expr, $key:ty, |$value:ident| $get_key:expr) => {
         impl $crate::Record for $record {
             const TABLE: &'static str = $table;
             type Key = $key;

@@ -77,10 +77,14 @@ fn format_history(branch: &BranchName, history: &History) -> String {
     if let Some(first) = history.transactions.first() {
         // Another branch can have used the same XID.
         let has_one_branch = history.transactions.iter().all(|entry| entry.branch == first.branch);
+        let name = match (branch.is_database_alone(), has_one_branch) {
+            (false, _) => branch.branch.as_str(),
+            (true, true) => &first.branch,
+            (true, false) => "BRANCH",
+        };
         sections.push(format!(
-            "To restore the state before one: branchline restore {}/{} --before-xid XID --route reads",
-            branch.database,
-            if has_one_branch { &first.branch } else { "BRANCH" }
+            "To restore the state before one: branchline restore {}/{name} --before-xid XID --route reads",
+            branch.database
         ));
     }
     sections.join("\n\n")

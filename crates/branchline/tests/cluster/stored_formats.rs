@@ -128,6 +128,15 @@ async fn check_moved_database(cluster: &TestCluster, read_expected: impl Fn(&str
         cluster.run_json(&["branch", "create", &branch, "--from", source, "--at", &time]).await;
         assert_eq!(cluster.run_sql(&branch, query).await, read_expected(&format!("moved-{state}")), "{branch}");
     }
+    cluster.run_json(&["branch", "create", "moved/production", "--at", &read_expected("moved-abandoned-time")]).await;
+    assert_eq!(cluster.run_sql("moved/production", query).await, read_expected("moved-abandoned"));
+    // That time precedes the move's commit deadline.
+    let message = cluster.expect_failure(3, &["restore", "moved", "--at", &read_expected("moved-restored-time")]).await;
+    assert!(message.contains("moved/main") && message.contains("moved/restored"), "{message}");
+    let xid = read_expected("moved-abandoned-xid");
+    cluster.expect_failure(3, &["restore", "moved/restored", "--before-xid", &xid]).await;
+    cluster.run_json(&["branch", "create", "moved/before", "--before-xid", &xid]).await;
+    assert_eq!(cluster.run_sql("moved/before", query).await, read_expected("moved-shared"));
 }
 
 /// A later release may add fields.

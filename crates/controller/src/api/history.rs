@@ -41,7 +41,7 @@ pub struct History {
 /// `database`, `role` and `application_name` are null for a transaction that is not notable.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct HistoryEntry {
-    /// The searched branch whose history has the transaction.
+    /// The branch on which the transaction committed.
     #[serde(default)]
     pub branch: String,
     #[schema(value_type = String, format = DateTime)]

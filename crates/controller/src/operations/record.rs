@@ -3,6 +3,7 @@
 use std::collections::HashSet;
 use std::sync::Arc;
 
+use branchline_metadata::records::OPERATIONS_TABLE;
 use branchline_metadata::{Versioned, define_record};
 use branchline_types::{BranchId, DatabaseId, Result, Timestamp};
 use serde::{Deserialize, Serialize};
@@ -21,7 +22,7 @@ pub struct OperationRecord {
     pub operation: Operation,
     pub outcome: Option<Outcome>,
 }
-define_record!(OperationRecord, "operations", (DatabaseId, String), |record| (
+define_record!(OperationRecord, OPERATIONS_TABLE, (DatabaseId, String), |record| (
     record.database,
     record.request_id.clone()
 ));

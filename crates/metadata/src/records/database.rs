@@ -10,6 +10,8 @@ use crate::define_record;
 
 /// The only major version that this release runs.
 pub const POSTGRES_MAJOR_VERSION: u32 = 18;
+/// The table of the controllers' operations, which a restore of the metadata omits.
+pub const OPERATIONS_TABLE: &str = "operations";
 /// How long a deletion or a shortening of the retention can be undone.
 pub const UNDO_WINDOW: Duration = Duration::from_secs(86_400);
 
