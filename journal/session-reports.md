@@ -57,4 +57,7 @@ The backend now keeps the result of its last scan. An equal number of locks does
 a lock and take another. So it is also discarded at a `RELEASE` or `ROLLBACK TO` that affects a lock, and an advisory lock is looked up by
 its key. `random_transactions_keep_locks_of_stock_across_swap` compares the moved locks with those of stock PostgreSQL.
 
+In one run each of `statement_latency_is_independent_of_lock_count`, 10,000 locks made `SELECT 1` 42 times slower on 204a753, and
+1.0 to 1.2 times with the summary.
+
 A statement that does change the set of locks still scans and reports all of them. PostgreSQL has no hook that names a new lock.

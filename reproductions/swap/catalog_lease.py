@@ -120,9 +120,9 @@ def check_reply_is_refused_after_ddl_beside_routine_work(context):
 
 def assert_no_reply_is_outdated(context, is_direct):
     """Each kind of reply would show that a role can still be set, after a REVOKE on the new server. No error is logged."""
-    function = (
-        "CREATE FUNCTION get_role(int) RETURNS text SET role = manager LANGUAGE plpgsql AS 'BEGIN RETURN user; END'"
-    )
+    # A volatile function would be refused earlier, for its new snapshot.
+    function = """CREATE FUNCTION get_role(int) RETURNS text STABLE SET role = manager LANGUAGE plpgsql
+        AS 'BEGIN RETURN user; END'"""
     database = Database(context, WAIT_FUNCTION, CREATE_ROLES, function, cluster_flags=FAST_STORAGE_FLAGS)
     cluster, compute = database.cluster, database.cluster.get_compute("shop/main")
     queries = [
