@@ -15,6 +15,7 @@ use crate::access_rules::{AccessRules, LoginAttempt};
 use crate::cluster::Cluster;
 use crate::directory::{Route, Target};
 use crate::login::{find_parameter, is_replication};
+use crate::login_queue::LoginStep;
 use crate::protocol::{SqlError, SqlResult, sqlstate};
 use crate::route::StartupParameters;
 
@@ -74,7 +75,7 @@ impl Gateway {
                     .call_agent(&target, &ListRoleMemberships { branch: target.branch, role: role_name.into() })
                     .await?)
             };
-            memberships = self.run_with_retries(route, fetch_memberships).await?;
+            memberships = self.run_with_retries(route, LoginStep::CallAgent, fetch_memberships).await?;
         }
         if rules.allows_login(&LoginAttempt { address, is_encrypted, role, database, memberships: &memberships }) {
             return Ok(());

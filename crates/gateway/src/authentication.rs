@@ -10,6 +10,7 @@ use crate::cluster::Cluster;
 use crate::directory::{Route, Target};
 use crate::local::calls::{FinishAuthentication, StartAuthentication};
 use crate::login::run_while_connected;
+use crate::login_queue::LoginStep;
 use crate::peer::Peer;
 use crate::protocol::{Fields, Messages, SqlError, SqlResult, authentication, request};
 use crate::route::StartupParameters;
@@ -100,7 +101,7 @@ impl Gateway {
         let fetch = |target: Target| async move {
             Ok(cluster.call_agent(&target, &GetRoleVerifier { branch: target.branch, role: role.to_owned() }).await?)
         };
-        let verifier = self.run_with_retries(route, fetch).await?;
+        let verifier = self.run_with_retries(route, LoginStep::CallAgent, fetch).await?;
         Ok(verifier.and_then(|text| Verifier::parse_text(text.expose_value())).unwrap_or_else(|| {
             // An absent role has the same salt on every gateway.
             let key = blake3::derive_key("branchline absent role salt v1", cluster.secret.expose_value().as_bytes());

@@ -13,6 +13,7 @@ use tokio::time::timeout;
 use crate::Gateway;
 use crate::backend::{Backend, Login};
 use crate::directory::{Route, Target};
+use crate::login_queue::LoginStep;
 use crate::peer::Peer;
 use crate::protocol::{SqlError, SqlResult, response, sqlstate};
 use crate::registry::SessionHandle;
@@ -156,7 +157,8 @@ impl Gateway {
         let mut backend = match self.claim_early_backend(early_backend, &route, &login).await {
             Some(result) => result?,
             None => {
-                let open_backend = self.run_with_retries(&route, |target| Backend::open(target, &login));
+                let open_backend =
+                    self.run_with_retries(&route, LoginStep::OpenBackend, |target| Backend::open(target, &login));
                 run_while_connected(&mut relay.client, open_backend).await?
             }
         };
@@ -192,12 +194,13 @@ impl Gateway {
     pub(crate) async fn run_with_retries<T, F: Future<Output = SqlResult<T>>>(
         &self,
         route: &Route,
+        kind: LoginStep,
         start_attempt: impl Fn(Target) -> F,
     ) -> SqlResult<T> {
         let mut attempts = self.start_attempts(route);
         loop {
             let target = attempts.wait_for_target().await?;
-            let attempt = self.login_queue.run_step(route, &target.server.address, start_attempt(target.clone()));
+            let attempt = self.login_queue.run_step(route, &target.server.address, kind, start_attempt(target.clone()));
             match self.run_attempt(route, &target, attempt).await {
                 Err(error) if error.is_transient() => attempts.record_failure(error),
                 result => return result,

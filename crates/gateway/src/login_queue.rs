@@ -22,16 +22,26 @@ const MAX_HOST_STEPS: usize = 32;
 /// A longer step waits for a lock, a login trigger or storage, and continues without its permits.
 const MAX_PERMIT_DURATION: Duration = Duration::from_secs(1);
 
+/// Each kind has its own permits. Otherwise no login of a storm would end before all of them had authenticated.
+#[derive(Clone, Copy)]
+pub enum LoginStep {
+    CallAgent,
+    OpenBackend,
+}
+
+/// Indexed by `LoginStep`.
+type StepPermits = Arc<[Semaphore; 2]>;
+
 /// Has an entry only for the keys that are in use, with the number of their users.
 struct KeyedQueues<K> {
     permit_count: usize,
-    queues: Mutex<HashMap<K, (Arc<Semaphore>, usize)>>,
+    queues: Mutex<HashMap<K, (StepPermits, usize)>>,
 }
 
 struct QueueEntry<'a, K: Eq + Hash> {
     owner: &'a KeyedQueues<K>,
     key: K,
-    permits: Arc<Semaphore>,
+    permits: StepPermits,
     /// How many entries the queue had before this one.
     index: usize,
 }
@@ -44,15 +54,15 @@ impl<K: Clone + Eq + Hash> KeyedQueues<K> {
     fn enter_queue(&self, key: K) -> QueueEntry<'_, K> {
         let mut queues = self.queues.lock();
         let (permits, entry_count) =
-            queues.entry(key.clone()).or_insert_with(|| (Arc::new(Semaphore::new(self.permit_count)), 0));
+            queues.entry(key.clone()).or_insert_with(|| (Arc::new([self.permit_count; 2].map(Semaphore::new)), 0));
         *entry_count += 1;
         QueueEntry { owner: self, key, permits: permits.clone(), index: *entry_count - 1 }
     }
 }
 
 impl<K: Eq + Hash> QueueEntry<'_, K> {
-    async fn acquire_permit(&self) -> SemaphorePermit<'_> {
-        self.permits.acquire().await.expect("the semaphore is never closed")
+    async fn acquire_permit(&self, kind: LoginStep) -> SemaphorePermit<'_> {
+        self.permits[kind as usize].acquire().await.expect("the semaphore is never closed")
     }
 }
 
@@ -92,6 +102,7 @@ impl LoginQueue {
         &self,
         route: &Route,
         server_address: &str,
+        kind: LoginStep,
         step: impl Future<Output = SqlResult<T>>,
     ) -> SqlResult<T> {
         let mut step = pin!(step);
@@ -101,10 +112,10 @@ impl LoginQueue {
                 let message = format!("{} logins to this route are already waiting in the gateway", route_entry.index);
                 return Err(SqlError::create_fatal(sqlstate::TOO_MANY_CONNECTIONS, message));
             }
-            let _route_permit = route_entry.acquire_permit().await;
+            let _route_permit = route_entry.acquire_permit(kind).await;
             let host = server_address.rsplit_once(':').map_or(server_address, |(host, _)| host);
             let host_entry = self.hosts.enter_queue(host.to_owned());
-            let _host_permit = host_entry.acquire_permit().await;
+            let _host_permit = host_entry.acquire_permit(kind).await;
             if let Ok(result) = timeout(MAX_PERMIT_DURATION, &mut step).await {
                 return result;
             }
@@ -139,7 +150,7 @@ mod tests {
             sleep(duration).await;
             Ok(wait_duration)
         };
-        queue.run_step(&build_route(route_index), "host:1", step).await
+        queue.run_step(&build_route(route_index), "host:1", LoginStep::CallAgent, step).await
     }
 
     #[tokio::test(start_paused = true)]
@@ -159,7 +170,7 @@ mod tests {
                     Ok(())
                 };
                 let (route, address) = (build_route(route_index), format!("host:{route_index}"));
-                timeout(client_timeout, queue.run_step(&route, &address, step)).await.ok();
+                timeout(client_timeout, queue.run_step(&route, &address, LoginStep::CallAgent, step)).await.ok();
             };
             let draw_login =
                 |_| log_in(random.random_range(0..route_count), STEP_DURATION * random.random_range(1..900));
@@ -173,6 +184,17 @@ mod tests {
             assert!(wait_duration <= round_duration, "seed={seed} wait_duration={wait_duration:?}");
             assert!(queue.routes.queues.lock().is_empty() && queue.hosts.queues.lock().is_empty(), "seed={seed}");
         }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn authenticated_login_does_not_wait_behind_new_ones() {
+        let (queue, route, start_time) = (LoginQueue::new(10_000), build_route(0), Instant::now());
+        let storm = join_all((0..1000).map(|_| measure_wait(&queue, 0, STEP_DURATION)));
+        let open_backend = async {
+            sleep(STEP_DURATION).await;
+            queue.run_step(&route, "host:1", LoginStep::OpenBackend, async { Ok(start_time.elapsed()) }).await
+        };
+        assert_eq!(tokio::join!(storm, open_backend).1.unwrap(), STEP_DURATION);
     }
 
     struct CountGuard<'a>(&'a RefCell<Vec<usize>>, usize);
