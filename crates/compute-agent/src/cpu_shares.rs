@@ -1,7 +1,8 @@
 //! Shares a saturated host's CPU between the agent and its servers, with nice values (journal/cpu-shares.md).
 //!
 //! The invariant: however many of a server's processes are runnable, together they have at most the scheduler weight of
-//! one process for each core, until they reach the highest nice value. Each of them weighs less than an agent thread.
+//! one process for each core, until they reach the highest nice value. Many busy servers divide three times that weight,
+//! which is that of one agent thread for each core.
 //!
 //! Nice values order only the tasks of one control group and session. The shim therefore keeps PostgreSQL's processes in
 //! the agent's session.
@@ -20,16 +21,19 @@ use crate::processes::{count_runnable_tasks, is_runnable, list_child_pids};
 
 /// Gives a server's process a third of the weight of an agent thread.
 const SERVER_NICE_INCREMENT: i32 = 5;
+const MIN_NICE_VALUE: i32 = -20;
 const MAX_NICE_VALUE: i32 = 19;
 /// The kernel's ratio between the weights of adjacent nice values.
 const WEIGHT_RATIO: f64 = 1.25;
 /// On a small host, even a lightly used server has this many runnable processes while they wait for a core.
 const MIN_RUNNABLE_LIMIT: usize = 4;
+/// This many servers at their limit weigh as much as one agent thread for each core.
+const MAX_FULL_SHARE_COUNT: usize = 3;
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 /// Bounds the reads of `/proc` for one server.
-const SAMPLE_SIZE: usize = 32;
+const SAMPLE_SIZE: usize = 16;
 /// The thread sleeps at least this many times as long as a pass has used the CPU.
-const MIN_SLEEP_RATIO: u32 = 30;
+const MIN_SLEEP_RATIO: u32 = 20;
 
 /// Returns the nice value of a postmaster, and so of a new backend.
 pub fn get_server_nice_value() -> std::io::Result<i32> {
@@ -44,6 +48,11 @@ struct SharePolicy {
 }
 
 impl SharePolicy {
+    fn divide_among(self, busy_server_count: usize) -> Self {
+        let runnable_limit = self.runnable_limit * MAX_FULL_SHARE_COUNT / busy_server_count.max(MAX_FULL_SHARE_COUNT);
+        Self { runnable_limit: runnable_limit.max(1), ..self }
+    }
+
     /// The value rises at once, and falls by one for each call, so that a server gains nothing from short breaks.
     fn choose_nice_value(self, current_nice_value: i32, runnable_count: usize) -> i32 {
         let excess_ratio = (runnable_count as f64 / self.runnable_limit as f64).max(1.0);
@@ -55,19 +64,24 @@ impl SharePolicy {
 struct ServerShare {
     postmaster: PostmasterPid,
     nice_value: i32,
+    /// It had several runnable processes at the last update.
+    is_busy: bool,
     /// The last value that was requested for each child. An absent child has the postmaster's.
     child_nice_values: HashMap<u32, i32>,
 }
 
 impl ServerShare {
     /// All children get the same value, because any of them can hold a lock that the others need. The postmaster keeps
-    /// its own, so that logins and probes stay quick. Returns false once it has exited.
-    fn update_children(&mut self, policy: SharePolicy) -> bool {
-        let Some(postmaster_pid) = self.postmaster.get_running_pid() else { return false };
+    /// its own, so that logins and probes stay quick.
+    fn update_children(&mut self, policy: SharePolicy) {
+        let Some(postmaster_pid) = self.postmaster.get_running_pid() else { return };
         let pids = list_child_pids(postmaster_pid);
-        let sample_size = if pids.len() > policy.runnable_limit { pids.len().min(SAMPLE_SIZE) } else { 0 };
+        let sample_size = pids.len().min(SAMPLE_SIZE);
         let sampled_count = pids.sample(&mut rand::rng(), sample_size).filter(|pid| is_runnable(**pid)).count();
-        self.nice_value = policy.choose_nice_value(self.nice_value, sampled_count * pids.len() / sample_size.max(1));
+        // One runnable process in the sample of a large, mostly idle pool must not count as many.
+        self.is_busy = sampled_count > 1;
+        let runnable_count = if self.is_busy { sampled_count * pids.len() / sample_size } else { sampled_count };
+        self.nice_value = policy.choose_nice_value(self.nice_value, runnable_count);
         for pid in &pids {
             if *self.child_nice_values.get(pid).unwrap_or(&policy.base_nice_value) != self.nice_value {
                 // Without `CAP_SYS_NICE` or `RLIMIT_NICE` a value cannot fall, so the process keeps its highest one.
@@ -75,7 +89,6 @@ impl ServerShare {
             }
         }
         self.child_nice_values = pids.into_iter().map(|pid| (pid, self.nice_value)).collect();
-        true
     }
 }
 
@@ -100,21 +113,32 @@ impl CpuShares {
 }
 
 fn balance_servers(policy: SharePolicy, new_postmasters: &Weak<Mutex<Vec<PostmasterPid>>>) {
+    // It must run while thousands of backends that it has not yet lowered do. Without the privilege, it reacts later.
+    setpriority_process(Some(rustix::thread::gettid()), MIN_NICE_VALUE).ok();
     request_short_time_slice();
     let read_cpu_time =
         || Duration::try_from(rustix::time::clock_gettime(rustix::time::ClockId::ThreadCPUTime)).unwrap_or_default();
-    let create_share =
-        |postmaster| ServerShare { postmaster, nice_value: policy.base_nice_value, child_nice_values: HashMap::new() };
+    let create_share = |postmaster| ServerShare {
+        postmaster,
+        nice_value: policy.base_nice_value,
+        is_busy: false,
+        child_nice_values: HashMap::new(),
+    };
     let mut servers = Vec::new();
     while let Some(new_postmasters) = new_postmasters.upgrade() {
         let start_cpu_time = read_cpu_time();
         servers.extend(new_postmasters.lock().drain(..).map(create_share));
         // No server can exceed the limit while the whole host is below it.
         let is_saturated = count_runnable_tasks().is_none_or(|count| count > policy.runnable_limit);
-        servers.retain_mut(|server| match is_saturated || server.nice_value != policy.base_nice_value {
-            true => server.update_children(policy),
-            false => server.postmaster.get_running_pid().is_some(),
-        });
+        servers.retain(|server: &ServerShare| server.postmaster.get_running_pid().is_some());
+        let mut busy_count = servers.iter().filter(|server| server.is_busy).count();
+        for server in &mut servers {
+            if is_saturated || server.is_busy || server.nice_value != policy.base_nice_value {
+                busy_count -= usize::from(server.is_busy);
+                server.update_children(policy.divide_among(if is_saturated { busy_count + 1 } else { 1 }));
+                busy_count += usize::from(server.is_busy);
+            }
+        }
         std::thread::sleep(POLL_INTERVAL.max((read_cpu_time() - start_cpu_time) * MIN_SLEEP_RATIO));
     }
 }
@@ -129,6 +153,16 @@ mod tests {
     /// The scheduler's weights of the nice values from 0 to 19.
     const WEIGHTS: [usize; 20] =
         [1024, 820, 655, 526, 423, 335, 272, 215, 172, 137, 110, 87, 70, 56, 45, 36, 29, 23, 18, 15];
+
+    #[test]
+    fn busy_servers_together_weigh_at_most_one_agent_thread_for_each_core() {
+        let policy = SharePolicy { base_nice_value: SERVER_NICE_INCREMENT, runnable_limit: 32 };
+        for server_count in 1..=96 {
+            let nice_value = policy.divide_among(server_count).choose_nice_value(0, 20);
+            let weight = WEIGHTS[nice_value as usize] * 20 * server_count;
+            assert!(weight <= WEIGHTS[0] * 32 * 103 / 100, "server_count={server_count} weight={weight}");
+        }
+    }
 
     #[test]
     fn server_weighs_at_most_one_process_for_each_core_and_recovers() {
