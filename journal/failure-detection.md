@@ -25,6 +25,49 @@ Probes do not see a partition between a compute host and the log servers. The hi
 stayed down indefinitely. An agent now reports a server without a lease as failed, the controller moves it, and new
 servers avoid that agent.
 
+## Slow is not dead
+
+A false alarm was not as cheap as assumed above. A controller replaced all servers of an agent that answered late, their
+starts made the next agent late, and the loop outlasted its cause. Four predicates each meant "dead", and all were timeouts.
+
+|Option|Verdict|
+|---|---|
+|Longer timeouts|Not built. Every real failover would be slower, and a heavier load would exceed them again|
+|A renewed lease always means alive|Not enough. A host that reaches only the log servers would keep a server that no client can use|
+|Pause all healing while most hosts look faulty|Not enough. Two of three hosts can really be dead or cut off|
+|**Separate the evidence that overload can imitate from the rest**|Chosen|
+
+A kernel completes a TCP handshake even while none of its processes gets a core. So a host to which no gateway can connect,
+or which cannot connect to storage that other hosts reach, is not merely slow. Such losses are healed at once and without
+limits. Every other loss needs an expired lease or a long time without progress, and has a backoff, a budget and the pause.
+Waiting for the real expiry costs a failover little, because the successor waits for it anyway.
+
+What failed on the way:
+
+- **The handshake was the only proof of a storage partition.** In the simulation, a cut link still accepts connections, as one
+  with a proxy or a wrong MTU does, and the server stayed beyond the limit of 2.5 s. A page server now also counts as cut off if
+  it answers another host twice while this host's probe is open, and this host's timers were punctual meanwhile.
+- **A recent fault was ignored once all other hosts had many starts.** Seed 73 of the liveness simulation put 11 starts on
+  one host beside an empty one, because a third, full host had none. The best host's starts now decide.
+- **An agent that answered nobody for 10 s counted as hung.** A real overload then silenced one for 5 s, so it is now 30 s.
+
+With 100 databases at 200 TPS, all nodes and clients shared four cores of a busy machine. Most databases commit about once a
+second, so the longest gap without a storm is 1 s. The second column includes the [CPU shares](cpu-shares.md) and the first
+version of the [login queue](gateway-login.md#login-storms). Each is one run, the first of a release build and the second of a
+test build, and neither lost a commit.
+
+|Measure|Before|After|
+|---|---|---|
+|Servers replaced|2,052|0|
+|5,000 logins to one database: the others' longest gap|80 s|1.4 s|
+|5,000 logins to 99 databases: longest gap|158 s|1.4 s, and 5.9 s when all disconnected|
+
+With a faster client and the final version, the gaps were 1.1 s, 3.3 s and 7.5 s. An agent missed its probes in both later
+runs, and kept its servers.
+
+**Cost.** A host that is cut off from the controllers alone keeps its servers, so commands that need its agent fail until
+`swap --force` or the end of the partition. Before, its servers restarted elsewhere after 2.5 s.
+
 ## A host that is cut off from storage
 
 That report took 19.5 s to help: 4 s until the agent gave up on the lease, 10 s until the controller acted, and 5 s while

@@ -77,3 +77,11 @@ wake on those cores. Slower assignments after the first few are the next thing t
 A probe was cancelled after 0.5 s, so a host that always answered in 0.6 s was unreachable. Probes now stay open for the whole
 failure timeout. Before it moves a server, the controller also asks the log servers whether its lease is still being renewed.
 A successor has to wait for that lease anyway. These two changes were not measured apart from the queue.
+
+## Production starts
+
+They had no limit, so a lost host's 100 servers started at once on the next. They now take two permits for each core. A fixed
+time for a permit fails both ways: on a saturated host it expires and admits ever more starts, and during a storage outage a
+restore waits behind starts that use no CPU. So a start reports its progress, which is a finished phase, a downloaded chunk or
+a runnable process, and keeps its permit until it has reported none for 0.3 s. The controller uses the same record to leave a
+slow start where it is. The queue was not measured apart from the [liveness rules](failure-detection.md#slow-is-not-dead).

@@ -110,8 +110,6 @@ pub async fn run_service(context: NodeContext, listeners: Listeners, config: Con
     let Listeners { control, data } = listeners;
     let listen_address = data.local_addr()?.ip();
     drop(data);
-    // A full backlog would make a busy agent look cut off to `probe_path`.
-    rustix::net::listen(&control, i32::MAX).map_err(std::io::Error::from)?;
     let agent = tokio::select! {
         agent = Agent::start(context.clone(), listen_address, config) => agent?,
         _ = terminations.recv() => return Ok(()),

@@ -5,6 +5,7 @@
 
 use std::collections::{BTreeSet, HashSet};
 use std::convert::Infallible;
+use std::pin::pin;
 use std::time::Duration;
 
 use branchline_log::{LogClient, QUORUM_SIZE};
@@ -16,7 +17,7 @@ use branchline_rpc::calls::ProbeNode;
 use branchline_rpc::calls::agent::{FindStorageFault, StorageFault};
 use branchline_types::{DatabaseId, NodeName};
 use futures::StreamExt;
-use futures::future::{join_all, ready};
+use futures::future::{join, join_all, ready};
 use futures::stream::FuturesUnordered;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, sleep_until, timeout_at};
@@ -25,6 +26,9 @@ const PROBE_INTERVAL: Duration = Duration::from_millis(500);
 const ATTEMPT_DURATION: Duration = Duration::from_millis(150);
 /// A pause of the agent itself fails only one attempt.
 const ATTEMPT_COUNT: u32 = 3;
+const SCHEDULING_POLL_INTERVAL: Duration = Duration::from_millis(10);
+/// If a timer fires later than this, the agent is short of CPU.
+const MAX_SCHEDULING_DELAY: Duration = Duration::from_millis(25);
 pub const DISK_FAULT: &str = "the host's disk does not answer";
 
 #[derive(Debug, Default, PartialEq, Eq)]
@@ -130,11 +134,21 @@ impl StorageProbes {
         &self,
         FindStorageFault { page_servers }: FindStorageFault,
     ) -> Option<StorageFault> {
-        let (faults, missing_paths) =
-            tokio::join!(self.find_faults(&page_servers), self.find_missing_paths(&page_servers));
+        let mut probes = pin!(join(self.find_faults(&page_servers), self.find_missing_paths(&page_servers)));
+        let mut max_poll_duration = Duration::ZERO;
+        let (faults, missing_paths) = loop {
+            let poll_start = Instant::now();
+            let result = timeout_at(poll_start + SCHEDULING_POLL_INTERVAL, &mut probes).await;
+            max_poll_duration = max_poll_duration.max(poll_start.elapsed());
+            if let Ok(results) = result {
+                break results;
+            }
+        };
+        let is_host_responsive =
+            max_poll_duration <= SCHEDULING_POLL_INTERVAL + MAX_SCHEDULING_DELAY && !faults.is_log_unreachable;
         let description =
             faults.describe_fault(&page_servers).or_else(|| missing_paths.describe_fault(&page_servers))?;
-        Some(StorageFault { description, is_cut_off: faults.shares_fault_with(&missing_paths) })
+        Some(StorageFault { description, is_cut_off: faults.shares_fault_with(&missing_paths), is_host_responsive })
     }
 
     /// Probes the storage of this host's databases. The cost grows with their page servers, not with the servers.

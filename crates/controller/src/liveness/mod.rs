@@ -22,6 +22,9 @@ pub use self::storage_comparison::{compare_hosts, find_storage_fault};
 
 /// A node, or a server with a symptom, that shows no progress for this long is hung.
 const HANG_TIMEOUT: Duration = Duration::from_secs(10);
+/// The same for an agent that renews leases and answers nobody. Thousands of backends that wake at once can silence it
+/// for several seconds.
+const SILENT_AGENT_TIMEOUT: Duration = Duration::from_secs(30);
 /// A server that cannot start for this long moves, because its host's disk may be full or faulty.
 const START_FAILURE_TIMEOUT: Duration = Duration::from_secs(1);
 /// It is longer, because such a server still has its connections and its cache, and the log servers may be at fault.
@@ -118,6 +121,8 @@ impl Lease {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum OwnStorageFault {
     CutOff,
+    /// A page server answered another host while it left this one, which was not short of CPU, without an answer.
+    Ignored,
     /// Probes only time out.
     Silent,
 }
@@ -170,18 +175,19 @@ pub fn decide_liveness(node: NodeEvidence, server: Option<&ServerEvidence>) -> L
 
 /// For a server whose agent fails the leader's probes.
 fn find_silent_loss(server: &ServerEvidence) -> Option<LossCause> {
-    let is_overdue = server.symptom_duration >= HANG_TIMEOUT;
     match (server.host_path, server.lease) {
         (Some(HostPath::Disconnected), Some(Lease::Renewed)) => {
             // Background jobs can advance the log of a server that no client reaches.
+            let is_overdue = server.symptom_duration >= HANG_TIMEOUT;
             (server.idle_duration >= DISCONNECTED_IDLE_TIMEOUT || is_overdue).then_some(LossCause::Disconnected)
         }
         (Some(HostPath::Disconnected), _) => Some(LossCause::Disconnected),
         (_, Some(Lease::Expired)) => {
+            let is_overdue = server.symptom_duration >= SILENT_AGENT_TIMEOUT;
             (!server.starts_beside_live_server || is_overdue).then_some(LossCause::ExpiredLease)
         }
         (Some(HostPath::AcceptsConnections), _) => {
-            (server.idle_duration >= HANG_TIMEOUT).then_some(LossCause::HungNode)
+            (server.idle_duration >= SILENT_AGENT_TIMEOUT).then_some(LossCause::HungNode)
         }
         (Some(HostPath::Answers) | None, _) => None,
     }
@@ -194,6 +200,7 @@ fn find_reported_loss(server: &ServerEvidence) -> Option<LossCause> {
         Symptom::StoppedAgent => Some(LossCause::StoppedAgent),
         Symptom::StorageFault => match server.own_storage_fault? {
             OwnStorageFault::CutOff => Some(LossCause::CutOffStorage),
+            OwnStorageFault::Ignored => Some(LossCause::SilentStorage),
             OwnStorageFault::Silent if server.lease == Some(Lease::Expired) => Some(LossCause::ExpiredLease),
             OwnStorageFault::Silent => (server.idle_duration >= HANG_TIMEOUT).then_some(LossCause::SilentStorage),
         },

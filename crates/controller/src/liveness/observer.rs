@@ -39,6 +39,8 @@ pub struct Observer {
 impl Controller {
     fn get_node_evidence(&self, name: &NodeName) -> NodeEvidence {
         match self.nodes.get_record(name) {
+            // A record that cannot be decoded is not probed, so only its servers' leases can tell.
+            None if self.nodes.require_complete(name).is_err() => NodeEvidence::Silent(Duration::ZERO),
             None => NodeEvidence::Unregistered,
             Some(node) if node.is_reachable => NodeEvidence::Answers,
             Some(_) => NodeEvidence::Silent(self.clock.get_silence_duration(name)),

@@ -28,7 +28,8 @@ const RECOVERY_TICKS: u32 = 900;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Condition {
     Healthy,
-    /// Probes time out for up to 8 s at a time, and starts are slow, but leases are renewed just in time.
+    /// Its own probes time out for up to 8 s at a time, or the controller's too for up to 25 s. Starts are slow, and
+    /// leases are renewed just in time.
     Slow,
     /// Like `Slow`, and leases expire too.
     Thrashing,
@@ -61,18 +62,19 @@ impl Condition {
     fn get_max_failover_ticks(self, is_paused: bool) -> Option<u32> {
         match self {
             Healthy | Slow | Thrashing | CutOffFromControllers => None,
-            Frozen | HungAgent if is_paused => Some(320),
+            Frozen if is_paused => Some(320),
             Dead | Frozen | CutOffFromLog | CutOffFromPageServers => Some(LEASE_TICKS),
             CutOffFromClients => Some(25),
-            HungAgent => Some(120),
+            HungAgent => Some(320),
         }
     }
 }
 
 struct Host {
     condition: Condition,
-    /// While it is `Slow` or `Thrashing`, no probe of or by the host succeeds before this tick.
+    /// While it is `Slow` or `Thrashing`, no probe by the host succeeds before this tick.
     stall_end_tick: u32,
+    answers_during_stall: bool,
     is_reachable: bool,
     reports_storage_fault: bool,
     last_fault_tick: Option<u32>,
@@ -118,6 +120,7 @@ impl World {
         let create_host = |_| Host {
             condition: Healthy,
             stall_end_tick: 0,
+            answers_during_stall: true,
             is_reachable: true,
             reports_storage_fault: false,
             last_fault_tick: None,
@@ -150,13 +153,14 @@ impl World {
         let (tick, fault_ticks) = (self.tick, self.tick - self.fault_start_tick);
         for (host_index, host) in self.hosts.iter_mut().enumerate() {
             if tick > host.stall_end_tick && self.random.random_bool(0.2) {
-                host.stall_end_tick = tick + self.random.random_range(1..80);
-                host.is_reachable = self.random.random();
+                host.answers_during_stall = self.random.random();
+                host.stall_end_tick =
+                    tick + self.random.random_range(1..if host.answers_during_stall { 80 } else { 250 });
             }
             let is_stalled = matches!(host.condition, Slow | Thrashing) && tick < host.stall_end_tick;
             host.is_reachable = match host.condition {
                 Healthy | CutOffFromLog | CutOffFromPageServers => true,
-                Slow | Thrashing => host.is_reachable || !is_stalled,
+                Slow | Thrashing => host.answers_during_stall || !is_stalled,
                 Dead => fault_ticks < DETECTION_TICKS,
                 Frozen | HungAgent | CutOffFromControllers | CutOffFromClients => fault_ticks < FAILURE_TIMEOUT_TICKS,
             };

@@ -1,6 +1,7 @@
 //! Finds out whether a host or its storage is at fault, by repeating its probes from other hosts.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 use std::time::Duration;
 
 use branchline_metadata::records::{ComputeRecord, NodeRecord};
@@ -8,6 +9,7 @@ use branchline_rpc::RpcClient;
 use branchline_rpc::calls::agent::{FindStorageFault, StorageFault};
 use branchline_types::{BranchId, Error, NodeName, Result, ResultExt};
 use futures::future::join_all;
+use tokio::time::{Instant, sleep, timeout_at};
 
 use super::OwnStorageFault;
 use crate::controller::Controller;
@@ -17,6 +19,10 @@ use crate::resources::CacheDemand;
 const STORAGE_CHECK_TIMEOUT: Duration = Duration::from_secs(2);
 /// The least loaded hosts can share the fault, and a whole host's servers need several destinations.
 const MAX_COMPARED_HOSTS: usize = 8;
+/// An agent's probe fails after 450 ms. If its reply takes no longer than this, its requests were open throughout `OVERLAP`.
+const MAX_FAILED_PROBE_DURATION: Duration = Duration::from_millis(600);
+const OVERLAP: Range<Duration> = Duration::from_millis(150)..Duration::from_millis(350);
+const OVERLAPPING_PROBE_COUNT: u32 = 2;
 
 #[derive(Clone, Default)]
 pub struct Comparison {
@@ -100,14 +106,38 @@ async fn run_comparison(
         results.into_iter().filter(|result| result.is_ok() == has_healthy_host).collect::<Result<Vec<_>>>()
     };
     let mut hosts = select_healthy_hosts(other_hosts).await?;
-    let mut own_fault = None;
-    if let Some(suspect_host) = suspect_host
-        && let Some(fault) = probe_storage(rpc, call, &suspect_host).await?
-    {
+    let own_fault = match suspect_host.as_ref().zip(hosts.first()) {
+        Some((suspect_host, healthy_host)) => classify_fault(rpc, call, suspect_host, healthy_host).await?,
+        None => None,
+    };
+    if own_fault.is_some() {
         hosts = select_healthy_hosts(hosts).await?;
-        own_fault = Some(if fault.is_cut_off { OwnStorageFault::CutOff } else { OwnStorageFault::Silent });
     }
     Ok(Comparison { healthy_hosts: hosts.into_iter().map(|host| host.name).collect(), own_fault })
+}
+
+async fn classify_fault(
+    rpc: &RpcClient,
+    call: &FindStorageFault,
+    suspect_host: &NodeRecord,
+    healthy_host: &NodeRecord,
+) -> Result<Option<OwnStorageFault>> {
+    for _ in 0..OVERLAPPING_PROBE_COUNT {
+        let start_time = Instant::now();
+        let probe_healthy_host = async {
+            sleep(OVERLAP.start).await;
+            timeout_at(start_time + OVERLAP.end, probe_storage(rpc, call, healthy_host)).await == Ok(Ok(None))
+        };
+        let (fault, has_other_answer) = tokio::join!(probe_storage(rpc, call, suspect_host), probe_healthy_host);
+        let Some(fault) = fault? else { return Ok(None) };
+        if fault.is_cut_off {
+            return Ok(Some(OwnStorageFault::CutOff));
+        }
+        if !(fault.is_host_responsive && has_other_answer && start_time.elapsed() <= MAX_FAILED_PROBE_DURATION) {
+            return Ok(Some(OwnStorageFault::Silent));
+        }
+    }
+    Ok(Some(OwnStorageFault::Ignored))
 }
 
 async fn probe_storage(rpc: &RpcClient, call: &FindStorageFault, host: &NodeRecord) -> Result<Option<StorageFault>> {

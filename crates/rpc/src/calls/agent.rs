@@ -45,6 +45,8 @@ pub struct StorageFault {
     pub description: String,
     /// The storage accepts no connection from the host, or the disk has stopped. A timeout alone can be overload.
     pub is_cut_off: bool,
+    /// Throughout the probes the agent had a core, and the log servers answered it.
+    pub is_host_responsive: bool,
 }
 
 /// Returns a role's SCRAM verifier, or `None` if the role does not exist or has none.
