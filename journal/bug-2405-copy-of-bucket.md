@@ -23,19 +23,16 @@ node refuses its own requests to the bucket until a check has passed, which it r
 |Check the backups on every node|A cluster whose backups were deleted could never write a new one|
 |Require an answer in step 1 for other endpoints too|A node behind its own proxy could not restart while backups fail|
 
-A host can also reach a copy at the recorded name and endpoints, such as through another DNS server. So the first upload of a log server
-or page server asks for a backup too. If one is confirmed and the node's bucket lacks it, its uploads fail until that bucket has the last
-confirmed backup.
+A host can also reach a copy at the recorded name and endpoints, such as through another DNS server. The first fix asked for a backup at a
+process's first upload. It accepted the copy while no backup was confirmed, and a log server's own fallback backup to the copy would
+have counted as evidence. Its listings also delayed uploads.
 
-**Open.** While no node answers within the 2 s, a copy cannot be told from the bucket, a move or a second path. It is accepted if it
-has the recorded address. If it has the last confirmed backup, it is also accepted by a controller, or under the original's name.
-`copy_at_the_buckets_address_loses_no_commit_while_backups_fail` fails with this fix: the WAL is only in the copy, and the branch does not
-start. Requiring the answer would stop the archiving and flushes of every restarted node while the controllers are down or backups fail,
-and with them the commits. That was not built.
+Now a log server or page server stores an object with a random name, and uploads no WAL or layer until a controller has found it. That needs no
+backup. Uploading at once and only delaying the trimming was rejected again: a restarted server drops what etcd calls archived.
 
-**Cost.** One etcd read at a node's start, and one write at a controller's. A node with another location starts up to 2 s later. A
-process's first upload waits for a backup, for up to 2 s. Until that check has finished, a silent etcd delays each upload by 4 s.
+**Cost.** One etcd read at a node's start, and one write at a controller's. A node with another location starts up to 2 s later. A log server or
+page server that starts while all controllers are down keeps its data in its journal or spool until one returns.
 
-**Tests.** `log_servers_with_copy_at_the_buckets_address_lose_no_commit`,
+**Tests.** `log_servers_with_copy_at_the_buckets_address_lose_no_commit`, `copy_at_the_buckets_address_loses_no_commit_while_backups_fail`,
 `log_servers_with_copy_of_the_bucket_lose_no_commit`, `controller_and_page_server_store_nothing_in_copy_of_the_bucket`
 and `stopped_cluster_moves_to_copy_of_its_bucket`.

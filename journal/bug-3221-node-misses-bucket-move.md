@@ -19,7 +19,10 @@ the condition that this record is unchanged. Either the upload fails, or the con
 |Refuse a move after any start with the previous name|A node that has stored nothing would force a new copy|
 |Fail the upload if etcd does not answer the check|Page servers could not flush during an outage of etcd. The next upload repeats the check|
 
-**Not covered.** An upload whose check gets no answer within 4 s, and a copy that is made while nodes run.
+That first upload is now the object of the [check through a controller](bug-2405-copy-of-bucket.md), before which a node stores no data. The spool
+removed the reason for the second rejection.
+
+**Not covered.** A copy that is made while nodes run.
 
 **Cost.** One etcd read every 5 s on each node but the gateways, and one write at a process's first upload. After a refusal, the cluster
 has no object store until the objects are copied again.

@@ -27,4 +27,4 @@ inherits the record, as it does the manifest, and adds itself to it when it has 
 
 **Tests.** The cases `layer_that_fails_compaction_is_rebuilt`, `layer_that_fails_xid_target_is_rebuilt` and
 `layer_is_rebuilt_after_repair_of_child_branch`, `a_compaction_reports_damage_and_blocks_no_cleanup`, and the end of
-`a_rewind_and_the_deletion_of_its_wal_never_both_succeed`.
+`a_repair_and_the_deletion_of_its_wal_never_both_succeed`.

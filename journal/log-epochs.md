@@ -62,3 +62,12 @@ one machine share their clock, and a takeover keeps whatever the longest replica
 median of the servers' clocks. At first it checked only stamps that were ahead. A clock that is behind is as bad: commits
 are dated too early, and a restore includes the mistake. An old stamp alone proves nothing, because a paused backend has
 one too, so the writer compares its own clock at the time of the append.
+
+## Failure domains
+
+A writer compared replica sets by health and draining only. After a domain had failed and returned, logs kept two replicas in another, whose
+loss left 5 to 7 of 18 databases down. The number of domains is now the last part of the score, and an epoch that lacks one counts as degraded.
+
+The archive normally takes the closed epoch at once. For an outage of the object store, the closed epoch gains a replica in the returned domain,
+which the existing copy job fills. Exchanging a replica was rejected, because it would first lower the number of copies. The writer adds it
+with its next epoch, since any other change of the record fences it. For a log without a writer, a server of that domain adds itself.
