@@ -23,7 +23,8 @@ The stored `branch` still names the target during a move, because servers and ga
 `get_settled_branch` is what users see.
 
 `--at now` was the client's time. With [the history of `writes`](writes-history.md) that time selects the source of the move for which the
-restore waits, and so would undo that move again. With a database's name, the controller therefore reads the clock after the wait.
+restore waits, and so would undo that move again. With a database's name, the controller therefore reads the clock after the wait,
+and takes the branch's commit time if that is later.
 
 ## Ordering
 
@@ -48,6 +49,15 @@ A term ends only when etcd names another leader. Ending it with the 2 s lease wo
 
 ## Cost
 
-MEASUREMENTS
+An operation adds two etcd writes and two watch events. Release builds of 204a753 and 83cd958 ran alternately on three cores of an overloaded
+machine, so only the ratios mean something. The later build also has other new steps of a start and a move.
+
+|Restore, in ms|Runs|204a753: least, median, greatest|83cd958|
+|---|---|---|---|
+|`--route reads`|30|312, 425, 773|293, 463, 977|
+|`--route reads,writes`|12|832, 1,106, 1,333|1,047, 1,231, 1,556|
+|`--route reads`, just after the leader is killed|6|277, 420, 596|1,027, 1,471, 1,773|
+
+The last row is the price of the design: the restore waits for an election. So a leader that also fails its successor's probes is replaced after 1 s instead of 2 s.
 
 **Tests.** `endpoints/operations`, and the cases of `endpoints/moves` that run commands during a move.

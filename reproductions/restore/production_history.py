@@ -20,6 +20,7 @@ from reproductions.harness import (
 )
 from reproductions.support.databases import COUNT_ORDERS, FAST_STORAGE_FLAGS
 from reproductions.support.moves import has_writes_move_begun
+from reproductions.support.nodes import restart_with_fake_clock
 from reproductions.support.sessions import Database
 
 CREATE_ORDERS = "CREATE TABLE orders (id serial PRIMARY KEY, total int DEFAULT 5)"
@@ -99,6 +100,22 @@ def check_deleted_production_branch_is_purged_after_retention(context):
     assert_equal(f"exit code of {result}", result.exit_code, REFUSED_EXIT_CODE)
 
 
+@define_case(timeout_seconds=180)
+def check_commits_beside_move_belong_to_their_branch_despite_clock_skew(context):
+    """Trigger: the controller's clock is 0.9 s behind for one move, and as far ahead for the next. Control: no skew."""
+    model = ProductionModel(context)
+    model.cluster.require_command("branch", "create", "shop/other")
+    model.tables_by_branch["other"] = frozenset()
+    for offset_seconds in -0.9, 0.9:
+        restart_with_fake_clock(model.cluster, "controller-1", offset_seconds * context.should_inject_fault)
+        model.move_writes()
+        model.commit_transaction()
+        model.record_state()
+        assert_equal(f"tables now with {offset_seconds=}", model.read_target("shop", "--at=now"), model.states[-1][1])
+    for target_time, tables, _ in model.states:
+        assert_equal(f"tables at {target_time}", model.read_target("shop", "--at", target_time), tables)
+
+
 @dataclass
 class Commit:
     """A transaction that created the table `name`, through writes."""
@@ -111,7 +128,7 @@ class Commit:
 
 
 class ProductionModel:
-    """What clients of writes have seen. It reads no branch, parent or time from the cluster."""
+    """What clients of writes have seen. It reads no branch or parent from the cluster."""
 
     def __init__(self, context):
         self.context, self.generator = context, random.Random(SEED)
@@ -124,8 +141,10 @@ class ProductionModel:
         self.name_count += 1
         return f"{prefix}{self.name_count}"
 
-    def record_state(self):
-        self.states.append((format_time(time.time()), self.tables_by_branch[self.branch], len(self.commits)))
+    def record_state(self, commit_time=None):
+        self.states.append(
+            (commit_time or format_time(time.time()), self.tables_by_branch[self.branch], len(self.commits))
+        )
 
     def commit_transaction(self, before_commit=lambda: None):
         name, tables = self.generate_name("table"), self.tables_by_branch[self.branch]
@@ -137,7 +156,6 @@ class ProductionModel:
             run_statement(connection, "COMMIT")
         self.commits.append(Commit(name, self.branch, xid, lsn, tables))
         self.tables_by_branch[self.branch] = tables | {name}
-        self.record_state()
         return result
 
     def restore_writes(self):
@@ -159,6 +177,9 @@ class ProductionModel:
             return move
 
         self.commit_transaction(start_move).result()
+        # Any later time during the move can belong to either branch.
+        history = self.cluster.require_command("history", f"shop/{self.branch}", "--xid", self.commits[-1].xid)
+        self.record_state(history["transactions"][0]["commit_time"])
         self.branch = name
 
     def delete_branch(self):
@@ -218,6 +239,7 @@ def check_random_targets_match_model_of_production(context):
     if context.should_inject_fault:
         steps += [model.restore_writes, model.move_writes] * 2 + [model.delete_branch]
     model.commit_transaction()
+    model.record_state()
     for _ in range(STEP_COUNT // len(steps)):
         for step in model.generator.sample(steps, len(steps)):
             step()

@@ -1,6 +1,5 @@
 """A restore or branch has exactly the state of its target."""
 
-import glob
 import signal
 import time
 
@@ -30,7 +29,7 @@ from reproductions.support.databases import (
     PREPARE_STATEMENTS,
     insert_wal_objects,
 )
-from reproductions.support.nodes import pause_processes
+from reproductions.support.nodes import pause_processes, restart_with_fake_clock, set_clock_offset
 from reproductions.support.shop import CREATE_ORDERS, Shop, get_target_time, take_isolated_target_time
 
 PREPARED_QUERY = "SELECT gid FROM pg_prepared_xacts"
@@ -55,34 +54,6 @@ def check_time_target_after_idle_period_keeps_prepared_transaction(context):
     rows = run_query(cluster.get_uri("shop/restored"), "SELECT gid FROM pg_prepared_xacts")
     assert_equal("prepared transactions of the restored branch", rows, [("payment",)])
     return f"{rows=}"
-
-
-def set_clock_offset(cluster, offset_seconds):
-    """Step the wall clock of the node that restart_with_fake_clock started."""
-    temporary_path = cluster.directory / "clock-offset.new"
-    temporary_path.write_text(f"{offset_seconds:+}\n")
-    temporary_path.replace(cluster.directory / "clock-offset")
-
-
-def restart_with_fake_clock(cluster, name, offset_seconds):
-    """Restart one node under libfaketime. Its monotonic clocks stay correct."""
-    libraries = glob.glob("/usr/lib/*/faketime/libfaketimeMT.so.1")
-    require_condition(libraries, "libfaketime is not installed")
-    set_clock_offset(cluster, offset_seconds)
-    cluster.require_command("cluster", "stop-node", name)
-    original_environment = cluster.environment
-    cluster.environment = original_environment | {
-        "LD_PRELOAD": libraries[0],
-        "FAKETIME_TIMESTAMP_FILE": str(cluster.directory / "clock-offset"),
-        "FAKETIME_CACHE_DURATION": "1",
-        "FAKETIME_DONT_FAKE_MONOTONIC": "1",
-        "FAKETIME_DISABLE_SHM": "1",
-        "NO_FAKE_STAT": "1",
-    }
-    try:
-        cluster.start_node(name)
-    finally:
-        cluster.environment = original_environment
 
 
 @define_case(timeout_seconds=120)

@@ -1,6 +1,7 @@
 """Pauses, restarts and additional processes of nodes."""
 
 import contextlib
+import glob
 import os
 import re
 import shutil
@@ -154,3 +155,31 @@ def pause_processes_temporarily(processes, duration_seconds):
 def wait_until_unreachable(cluster, name):
     is_unreachable = wait_until(lambda: not cluster.get_registered_nodes()[name]["reachable"], 60)
     require_condition(is_unreachable, f"{name} is reachable")
+
+
+def set_clock_offset(cluster, offset_seconds):
+    """Step the wall clock of the node that restart_with_fake_clock started."""
+    temporary_path = cluster.directory / "clock-offset.new"
+    temporary_path.write_text(f"{offset_seconds:+}\n")
+    temporary_path.replace(cluster.directory / "clock-offset")
+
+
+def restart_with_fake_clock(cluster, name, offset_seconds):
+    """Restart one node under libfaketime. Its monotonic clocks stay correct."""
+    libraries = glob.glob("/usr/lib/*/faketime/libfaketimeMT.so.1")
+    require_condition(libraries, "libfaketime is not installed")
+    set_clock_offset(cluster, offset_seconds)
+    cluster.require_command("cluster", "stop-node", name)
+    original_environment = cluster.environment
+    cluster.environment = original_environment | {
+        "LD_PRELOAD": libraries[0],
+        "FAKETIME_TIMESTAMP_FILE": str(cluster.directory / "clock-offset"),
+        "FAKETIME_CACHE_DURATION": "1",
+        "FAKETIME_DONT_FAKE_MONOTONIC": "1",
+        "FAKETIME_DISABLE_SHM": "1",
+        "NO_FAKE_STAT": "1",
+    }
+    try:
+        cluster.start_node(name)
+    finally:
+        cluster.environment = original_environment

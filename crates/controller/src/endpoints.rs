@@ -194,7 +194,8 @@ async fn leave_lost_branch(
         endpoint.unfenced_branches.retain(|branch| *branch != target.id);
         let mut transaction = Transaction::new();
         if !endpoint.is_read_only {
-            transaction = writes_history::build_period_end(controller, &current).await?;
+            let period = writes_history::load_source_period(controller, &current).await?;
+            transaction = writes_history::build_period_end(controller, period);
             endpoint.read_only_branches.retain(|branch| *branch != target.id);
             endpoint.read_only_branches.push(source.id);
         }
@@ -395,9 +396,9 @@ async fn run_transfer(
     let build_transaction = || async {
         let outcome =
             endpoint_transfer::complete_transfer(controller, transfer, endpoint, fence_result, &preconditions);
-        match tokio::join!(outcome, writes_history::build_period_end(controller, endpoint)) {
+        match tokio::join!(outcome, writes_history::load_source_period(controller, endpoint)) {
             (Ok(outcome @ Some(Transfer::Reverted(_))), _) => Ok((Transaction::new(), outcome)),
-            (outcome, period_end) => Ok((period_end?, outcome?)),
+            (outcome, period) => Ok((writes_history::build_period_end(controller, period?), outcome?)),
         }
     };
     let outcome = id.commit_once(controller, TRANSFER_STEP, build_transaction).await?;

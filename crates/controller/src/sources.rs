@@ -70,7 +70,14 @@ async fn resolve_retained_source(
             }
         }
     };
-    let target = if let Target::Now = target { Target::Time(controller.clock.get_time()) } else { target };
+    let target = match target {
+        Target::Now => {
+            // This controller's clock can be behind that of an acknowledged commit.
+            let head = controller.log.get_decided_head(branch.id).await?.unwrap_or_default();
+            Target::Time(controller.clock.get_time().max(head.commit_time))
+        }
+        target => target,
+    };
     let ancestry = targets::resolve_target(controller, database, &branch, target).await?;
     Ok(ResolvedSource { branch, ancestry, target, writes })
 }

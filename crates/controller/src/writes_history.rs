@@ -72,8 +72,8 @@ impl WritesHistory {
     }
 }
 
-/// Returns the transaction that ends the period of a move's source. Call it after the source is fenced.
-pub async fn build_period_end(controller: &Controller, writes: &EndpointRecord) -> Result<Transaction> {
+/// Returns the period of a move's source, up to the end of its log. Call it after the source is fenced.
+pub async fn load_source_period(controller: &Controller, writes: &EndpointRecord) -> Result<WritesPeriodRecord> {
     let source = writes.get_settled_branch();
     let (history, log, head) = tokio::join!(
         WritesHistory::load(controller, writes),
@@ -81,8 +81,13 @@ pub async fn build_period_end(controller: &Controller, writes: &EndpointRecord) 
         timeout(LOG_TIMEOUT, controller.log.get_decided_head(source))
     );
     let head_time = if let Ok(Ok(Some(head))) = head { head.commit_time } else { Timestamp::default() };
-    let period = history?.end_period(controller.clock.get_time().max(log?.time_floor).max(head_time));
-    Ok(Transaction::new().require_absent::<WritesPeriodRecord>(&period.get_key()).put_record(&period))
+    Ok(history?.end_period(log?.time_floor.max(head_time)))
+}
+
+/// Returns the transaction that records `period`, extended to the present.
+pub fn build_period_end(controller: &Controller, mut period: WritesPeriodRecord) -> Transaction {
+    period.end_time = period.end_time.max(controller.clock.get_time());
+    Transaction::new().require_absent::<WritesPeriodRecord>(&period.get_key()).put_record(&period)
 }
 
 /// Ensures that the target of the pending move stamps each later commit after the end of the recorded periods.

@@ -42,9 +42,13 @@ pub async fn execute_operations(controller: &Arc<Controller>) -> Infallible {
 async fn complete_operation(controller: Arc<Controller>, record: Arc<Versioned<OperationRecord>>) {
     let outcome = Some(isolate_panic(Box::pin(execute_operation(&controller, &record))).await);
     let finished = OperationRecord { outcome, changed_at: controller.clock.get_time(), ..record.value.clone() };
-    let transaction = Transaction::new().require_unchanged(&record).put_record(&finished);
+    let mut transaction = Transaction::new().require_unchanged(&record).put_record(&finished);
     while let Err(error) = controller.metadata.commit_transaction(transaction.clone()).await {
         tracing::debug!(%error, request = record.request_id, "cannot record an operation's outcome");
+        if !error.is_retryable() {
+            // The record must not block its successors.
+            transaction = build_deletion(&record);
+        }
         tokio::time::sleep(RETRY_DELAY).await;
     }
 }
@@ -78,13 +82,15 @@ fn encode_result(result: Result<impl Serialize>) -> Outcome {
     Ok(serde_json::to_value(result?).expect("outcomes serialize as JSON"))
 }
 
+fn build_deletion(record: &Versioned<OperationRecord>) -> Transaction {
+    Transaction::new().require_unchanged(record).delete_record::<OperationRecord>(&record.get_key())
+}
+
 pub async fn delete_finished_operations(controller: &Controller) -> Result<()> {
     let now = controller.clock.get_time();
     for record in controller.operations.list_records(&()) {
         if record.outcome.is_some() && record.changed_at + OUTCOME_LIFETIME < now {
-            let deletion =
-                Transaction::new().require_unchanged(&record).delete_record::<OperationRecord>(&record.get_key());
-            controller.metadata.commit_transaction(deletion).await?;
+            controller.metadata.commit_transaction(build_deletion(&record)).await?;
         }
     }
     Ok(())
