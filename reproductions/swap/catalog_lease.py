@@ -22,7 +22,8 @@ CREATE_ROLES = "CREATE ROLE manager; CREATE ROLE clerk IN ROLE manager; ALTER FU
 ROUTINE_STATEMENTS = (
     "INSERT INTO staging SELECT generate_series(1, 1000)",
     "ANALYZE",
-    "VACUUM (ANALYZE, FREEZE) items",
+    "VACUUM (ANALYZE) items",
+    "VACUUM (ANALYZE, FREEZE) staging",
     "TRUNCATE staging RESTART IDENTITY",
     "CREATE TEMPORARY TABLE batch (id serial PRIMARY KEY, note text NOT NULL DEFAULT ''); ANALYZE batch",
     "CREATE INDEX ON batch (note); ALTER TABLE batch ADD total int",
@@ -69,7 +70,8 @@ def check_reports_and_dump_span_swaps_beside_routine_work(context):
     ]
     client = open_wire_client(context, database.reads_uri)
     expected = [client.exchange_messages(encode_statement(query.format(1)) + SYNC) for query in queries]
-    dump_arguments = ("--restrict-key=test", database.reads_uri)
+    # Without a swap, the dump's lock would block `TRUNCATE staging`.
+    dump_arguments = ("--restrict-key=test", "--exclude-table=staging*", database.reads_uri)
     expected_dump = require_program("pg_dump", *dump_arguments)
 
     # The dump blocks in the first table's rows until its output is read.
