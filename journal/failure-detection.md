@@ -65,7 +65,15 @@ test build, and neither lost a commit.
 With a faster client and the final version, the gaps were 1.1 s, 3.3 s and 7.5 s. An agent missed its probes in both later
 runs, and kept its servers.
 
-**Cost.** A host that is cut off from the controllers alone keeps its servers, so commands that need its agent fail until
+|All 30 servers of a cluster lose their host every 12 s: longest gap, with release builds on those cores|Before|After, two runs|
+|---|---|---|
+|The agent is killed|5.3 s|5.0, 5.2 s|
+|The next agent is stopped by a signal|6.8 s|6.5, 6.3 s|
+|Killed|5.0 s|4.3, 4.7 s|
+|Stopped|7.0 s|Over 9 s for 13 servers; the last moved after 31 s|
+
+**Cost.** The last row is the budget: each server lost its lease for the second time in 24 s, as it would on thrashing hosts.
+A host that is cut off from the controllers alone keeps its servers, so commands that need its agent fail until
 `swap --force` or the end of the partition. Before, its servers restarted elsewhere after 2.5 s.
 
 ## A host that is cut off from storage
