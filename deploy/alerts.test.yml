@@ -20,6 +20,7 @@ tests:
       - { series: 'branchline_expected_time_to_full_speed_seconds{database="shop"}', values: 60x9 61x90 }
       - { series: branchline_endpoint_archiving_paused, values: 0x9 1x90 }
       - { series: branchline_missing_standbys, values: 0x9 1x90 }
+      - { series: branchline_mismatched_servers, values: 0x9 1x90 }
       - { series: branchline_scheduled_jobs_paused, values: 0x9 1x90 }
     promql_expr_test:
       - expr: count(ALERTS)
@@ -37,6 +38,7 @@ tests:
           - { labels: '{alertname="EtcdRefusesWrites"}', value: 1 }
           - { labels: '{alertname="JournalFilling"}', value: 1 }
           - { labels: '{alertname="LayerUploadsWaiting"}', value: 1 }
+          - { labels: '{alertname="HostMismatch"}', value: 1 }
           - { labels: '{alertname="LogRedundancyReduced"}', value: 1 }
           - { labels: '{alertname="NodeUnreachable"}', value: 1 }
           - { labels: '{alertname="RestoresAtRisk"}', value: 1 }

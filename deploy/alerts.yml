@@ -54,6 +54,10 @@ groups:
         expr: min by (database, branch) (branchline_scheduled_jobs_paused) > 0
         for: 5m
         labels: { severity: ticket }
+      - alert: HostMismatch
+        expr: min by (database) (branchline_mismatched_servers) > 0
+        for: 1m
+        labels: { severity: page }
       - alert: SlowRestoreExpected
         expr: min by (database) (branchline_expected_time_to_full_speed_seconds) > 60
         for: 30m

@@ -78,6 +78,7 @@ impl Agent {
         let servers = ServerFactory {
             cluster: cluster.clone(),
             installations,
+            dependency_prober: Default::default(),
             cache_memory: CacheMemory::new(config.cache_memory_megabytes),
             server_logs: ServerLogs::default(),
             start_queue: StartQueue::new(core_count),

@@ -11,6 +11,7 @@ use branchline_rpc::calls::access::ListRoleMemberships;
 use branchline_rpc::calls::agent::*;
 use branchline_rpc::calls::archiving::CheckArchiveTimeline;
 use branchline_rpc::calls::conditional::{Conditional, WaitForConditionalCalls};
+use branchline_rpc::calls::dependencies::{ListRequirements, ProbeDependencies};
 use branchline_rpc::calls::subscriptions::{DisableSubscriptions, ListDisabledSubscriptions};
 use branchline_types::{Error, Result};
 use tokio::time::timeout;
@@ -130,6 +131,17 @@ pub fn build_routes(agent: &Arc<Agent>) -> Router {
         })
         .add_handler(|agent, CheckInstallation { directory }| async move {
             agent.servers.installations.open_installation(&directory).await.map(drop)
+        })
+        .add_handler(|agent, ListRequirements { branch }| async move {
+            let server = &agent.get_primary(branch).await?.server;
+            server.requirements.list_requirements(server).await
+        })
+        .add_handler(|agent, ProbeDependencies { directory, dependencies }| async move {
+            // An unsupported build could not start the probe's server, and gets its own refusal.
+            if let Some(directory) = &directory {
+                agent.servers.installations.open_installation(directory).await?;
+            }
+            agent.servers.dependency_prober.probe_host(&agent.servers, directory.as_deref(), &dependencies).await
         })
         .add_handler(|agent, ProbePrimary { compute }| async move {
             // The agent may not have seen a new assignment yet.

@@ -34,6 +34,7 @@ mod confinement;
 mod cpu_shares;
 mod cpu_utilization;
 mod credentials;
+mod dependencies;
 mod directory;
 mod directory_entries;
 mod duties;
@@ -130,6 +131,7 @@ pub async fn run_service(context: NodeContext, listeners: Listeners, config: Con
         Err(error) = import::follow_imports(&agent.cluster) => Err(error),
         never = agent.storage_probes.run_probes(|| agent.list_databases()) => match never {},
         never = agent.cluster.routes.ping_owners(context.issue_node_credential(), || agent.list_databases()) => match never {},
+        never = dependencies::publish_host_versions(&agent.servers) => match never {},
         () = run_computes => Ok(()),
     }
 }

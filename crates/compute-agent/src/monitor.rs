@@ -43,6 +43,7 @@ pub async fn monitor_primary(
             server.wal_service.get_archive_queue().report_outdated_timeline(status),
             truncate_notification_queue(server),
             follow_settings(&records.databases, branch, server),
+            crate::dependencies::publish_requirements(records, branch, server),
             owner_role::follow_token(records, branch, server),
             backpressure::regulate_writer(cluster, metrics, branch, &primary.writer, status),
             hot_set_publisher.publish_hot_sets(status),

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use branchline_metadata::records::{
-    BranchNameRecord, BranchRecord, ComputeRecord, DatabaseNameRecord, DatabaseRecord, EndpointRecord, NodeRecord,
-    TokenGrantRecord,
+    BranchNameRecord, BranchRecord, ComputeRecord, DatabaseNameRecord, DatabaseRecord, DependencyTables,
+    EndpointRecord, NodeRecord, TokenGrantRecord,
 };
 use branchline_metadata::{BackupProgress, Metadata, TableCache};
 use branchline_types::{BranchId, Result};
@@ -18,6 +18,7 @@ pub struct Records {
     pub endpoints: TableCache<EndpointRecord>,
     pub assignments: TableCache<ComputeRecord>,
     pub nodes: TableCache<NodeRecord>,
+    pub dependencies: DependencyTables,
     pub token_grants: TableCache<TokenGrantRecord>,
     database_names: TableCache<DatabaseNameRecord>,
     branch_names: TableCache<BranchNameRecord>,
@@ -33,6 +34,7 @@ impl Records {
             endpoints: metadata.watch_table().await?,
             assignments: metadata.watch_table().await?,
             nodes,
+            dependencies: DependencyTables::watch_tables(metadata).await?,
             token_grants: metadata.watch_table().await?,
             database_names: metadata.watch_table().await?,
             branch_names: metadata.watch_table().await?,

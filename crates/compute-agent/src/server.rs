@@ -11,6 +11,7 @@ use tokio_util::task::AbortOnDropHandle;
 use crate::admin::AdminSessions;
 use crate::blocking::run_blocking;
 use crate::cache_memory::{Reservation, release_cache};
+use crate::dependencies::RequirementTracker;
 use crate::directory::ServerDirectory;
 use crate::hot_set::Warmer;
 use crate::huge_pages::HugePages;
@@ -101,6 +102,7 @@ pub struct Server {
     pub owner_login_lock: tokio::sync::Mutex<Option<u64>>,
     /// Held from the check of a conditional call until its end.
     pub conditional_call_lock: tokio::sync::Mutex<()>,
+    pub requirements: RequirementTracker,
     pub warmer: Warmer,
     pub log: BranchLog,
     pub unlogged: UnloggedSender,

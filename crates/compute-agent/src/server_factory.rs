@@ -21,6 +21,7 @@ use crate::cluster_client::ClusterClient;
 use crate::confinement::DATA_DIRECTORY_ALIAS;
 use crate::cpu_shares::CpuShares;
 use crate::credentials::CLEARED_SETTINGS;
+use crate::dependencies::DependencyProber;
 use crate::directory::{DirectoryAllocator, ServerDirectory};
 use crate::hot_set::{Warmer, WarmingLimits, WarmingService};
 use crate::huge_pages::HugePages;
@@ -43,6 +44,7 @@ pub struct ServerFactory {
     pub cluster: Arc<ClusterClient>,
     pub directories: Arc<DirectoryAllocator>,
     pub installations: Installations,
+    pub dependency_prober: DependencyProber,
     pub cache_memory: CacheMemory,
     pub server_logs: ServerLogs,
     pub start_queue: StartQueue,
@@ -270,6 +272,7 @@ impl PreparedServer<'_> {
             huge_pages: HugePages::new(shared_buffer_bytes),
             user_settings: database.settings,
             ignored_settings: ignored_settings.list_names(),
+            requirements: Default::default(),
             owner_login_lock: Default::default(),
             conditional_call_lock: Default::default(),
             warmer,

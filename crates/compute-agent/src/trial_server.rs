@@ -21,7 +21,7 @@ const TRIAL_TIMEOUT: Duration = Duration::from_secs(20);
 const SUPERUSER: &str = "postgres";
 /// It only names the Unix socket.
 const PORT: u16 = 5432;
-const VALIDATION_BUFFER_BYTES: u64 = 1 << 20;
+pub const VALIDATION_BUFFER_BYTES: u64 = 1 << 20;
 /// The default `min_wal_size` of 80 MB must hold two segments.
 const MAX_SEGMENT_BYTES_FOR_DEFAULTS: u32 = 32 << 20;
 /// The server accepts no network connection, and writes nothing to the user's archive.
@@ -61,6 +61,11 @@ impl TrialServer {
         .await
     }
 
+    /// All supported builds have the same format of the data directory.
+    pub fn replace_installation(self, installation: PostgresInstallation) -> Self {
+        Self { installation, ..self }
+    }
+
     /// Like `check_exact_configuration`, with defaults that suit any segment size.
     pub async fn check_configuration(&self, configuration: &[u8]) -> Result<()> {
         let megabytes = 2 * (self.wal_segment_bytes >> 20);
@@ -70,6 +75,20 @@ impl TrialServer {
 
     /// Returns `InvalidInput` unless a server with `configuration` starts and accepts a login.
     async fn check_exact_configuration(&self, configuration: &[u8]) -> Result<()> {
+        let check_server = |admin: AdminSessions| async move {
+            admin.check_client_login().await?;
+            admin.execute_statements(SHIM_CHECK_SQL).await
+        };
+        let result = self.run_check(configuration, check_server).await?;
+        result.map_err(|error| Error::invalid_input(format!("invalid settings: {}", extract_causes(&error.message))))
+    }
+
+    /// Runs `check` on a server with `configuration`. The inner error is that of the server or of `check`.
+    pub async fn run_check<T, F: Future<Output = Result<T>>>(
+        &self,
+        configuration: &[u8],
+        check: impl FnOnce(AdminSessions) -> F,
+    ) -> Result<Result<T>> {
         self.directory.write_file(CONFIGURATION_PATH, configuration)?;
         let mut command = self.installation.build_command("postgres");
         command.args(["-D", DATA_DIRECTORY_ALIAS]);
@@ -80,13 +99,12 @@ impl TrialServer {
         let postmaster = Postmaster::spawn(command, &self.directory, None, None).await?;
         let check_server = async {
             postmaster.wait_until_ready().await?;
-            admin.check_client_login().await?;
-            admin.execute_statements(SHIM_CHECK_SQL).await
+            check(admin).await
         };
         let build_timeout_error = |_| Error::unavailable(format!("PostgreSQL did not start in {TRIAL_TIMEOUT:?}"));
         let result = timeout(TRIAL_TIMEOUT, check_server).await.map_err(build_timeout_error).flatten();
         postmaster.terminate_processes().await;
-        result.map_err(|error| Error::invalid_input(format!("invalid settings: {}", extract_causes(&error.message))))
+        Ok(result)
     }
 }
 

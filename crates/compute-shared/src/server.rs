@@ -56,6 +56,7 @@ pub(crate) struct Header {
     virtual_fork_count: AtomicU32,
     segment_bytes: AtomicU32,
     sequence_advance_count: AtomicU32,
+    dependency_change_count: AtomicU32,
     pub closed: ClosedFlag,
     pub release: ReleaseState,
     pub lease: Lease,
@@ -232,6 +233,15 @@ impl SharedServer {
 
     pub fn get_sequence_advance_count(&self) -> u32 {
         self.get_header().sequence_advance_count.load(SeqCst)
+    }
+
+    /// Call it once a transaction that may have changed the libraries or collations in use is visible.
+    pub fn record_dependency_change(&self) {
+        self.get_header().dependency_change_count.fetch_add(1, SeqCst);
+    }
+
+    pub fn get_dependency_change_count(&self) -> u32 {
+        self.get_header().dependency_change_count.load(SeqCst)
     }
 
     pub(crate) fn get_header(&self) -> &Header {

@@ -222,5 +222,6 @@ pub fn delete_branch_records(transaction: Transaction, prefix: &impl RecordKey) 
         .delete_records::<ArchivingCursorRecord>(prefix)
         .delete_records::<ManifestRecord>(prefix)
         .delete_records::<RepairRecord>(prefix)
+        .delete_records::<RequirementsRecord>(prefix)
         .delete_records::<ComputeRecord>(prefix)
 }

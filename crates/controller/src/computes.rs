@@ -9,6 +9,7 @@ use branchline_rpc::Call;
 use branchline_types::{BranchId, ComputeId, Error, NodeName, Result, Timestamp};
 
 use crate::controller::{Controller, retry_until_timeout};
+use crate::dependencies;
 use crate::names;
 use crate::placement::{self, Priority};
 use crate::standbys::find_restore_standby;
@@ -91,12 +92,16 @@ pub fn build_restore_assignment(
     let compute = controller.computes.get_record(&source.id);
     // Warming would compete with the source's traffic for that host's cores and network.
     let source_node = compute.as_ref().map(|compute| &compute.get_primary().node);
-    let reserve_among =
-        |nodes| placement::reserve_compute_agent(controller, branch, Priority::Production, source_node, nodes);
+    let reserve_among = |nodes: Option<&[NodeName]>| {
+        placement::reserve_compute_agent(controller, branch, Priority::Production, source_node, nodes)
+    };
     let standby = compute.as_ref().and_then(|compute| find_restore_standby(controller, compute));
     let standby = standby.filter(|standby| !placement::has_healthier_peer(controller, &standby.node));
-    let node =
-        reserve_among(standby.map(|standby| std::slice::from_ref(&standby.node))).or_else(|_| reserve_among(None))?;
+    let mut matching_hosts = dependencies::list_agents(controller);
+    matching_hosts.retain(dependencies::build_host_filter(controller, source.id));
+    let node = reserve_among(Some(standby.map_or(&matching_hosts[..], |standby| std::slice::from_ref(&standby.node))))
+        .or_else(|_| reserve_among(Some(&matching_hosts)))
+        .or_else(|_| reserve_among(None))?;
     Ok(build_record(branch, node, source.postgres_directory, Priority::Production))
 }
 

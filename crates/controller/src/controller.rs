@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use branchline_log::LogClient;
 use branchline_metadata::records::{
-    BranchRecord, ComputeRecord, ComputeStatusRecord, DatabaseRecord, EndpointRecord, NodeRecord, ShardMapRecord,
-    WritesPeriodRecord,
+    BranchRecord, ComputeRecord, ComputeStatusRecord, DatabaseRecord, DependencyTables, EndpointRecord, NodeRecord,
+    ShardMapRecord, WritesPeriodRecord,
 };
 use branchline_metadata::{BackupProgress, Metadata, TableCache};
 use branchline_node::NodeContext;
@@ -44,6 +44,7 @@ pub struct Controller {
     pub writes_periods: TableCache<WritesPeriodRecord>,
     pub computes: TableCache<ComputeRecord>,
     pub compute_statuses: TableCache<ComputeStatusRecord>,
+    pub dependencies: DependencyTables,
     pub shard_maps: TableCache<ShardMapRecord>,
     pub operations: TableCache<OperationRecord>,
     pub purges: TableCache<PurgeRecord>,
@@ -69,6 +70,7 @@ impl Controller {
             writes_periods: metadata.watch_table().await?,
             computes: metadata.watch_table().await?,
             compute_statuses: metadata.watch_table().await?,
+            dependencies: DependencyTables::watch_tables(&metadata).await?,
             shard_maps: metadata.watch_table().await?,
             operations: metadata.watch_table().await?,
             purges: metadata.watch_table().await?,

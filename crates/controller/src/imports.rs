@@ -6,6 +6,7 @@ use branchline_gateway::AccessRules;
 use branchline_metadata::records::*;
 use branchline_metadata::{Transaction, Versioned};
 use branchline_rpc::calls::import::*;
+use branchline_types::dependencies::{Dependency, Requirement, check_host};
 use branchline_types::{Error, Lsn, NodeName, Result};
 use futures::future::try_join_all;
 
@@ -168,17 +169,28 @@ async fn load_access_rules(controller: &Controller, node: &NodeName, options: &S
 async fn check_dependencies(
     controller: &Controller,
     database: &DatabaseRecord,
-    dependencies: SourceDependencies,
+    mut requirements: Vec<Requirement>,
 ) -> Result<()> {
     let library_path = database.settings.iter().find(|(name, _)| name.eq_ignore_ascii_case("dynamic_library_path"));
-    let call = CheckDependencies { dependencies, library_path: library_path.map(|(_, path)| path.clone()) };
+    for requirement in &mut requirements {
+        if let (Dependency::Library { search_path, .. }, Some((_, path))) = (&mut requirement.dependency, library_path)
+        {
+            search_path.clone_from(path);
+        }
+    }
+    let directory = crate::swap::get_default_installation(controller).await?;
     let mut agents = controller.nodes.list_records(&());
     agents.retain(|node| node.is_eligible_for(NodeRole::ComputeAgent));
     // The check needs a directory on the agent's disk. Such an agent is the last choice for a server.
     if agents.iter().any(|agent| !agent.faults.contains(&NodeFault::DiskUnwritable)) {
         agents.retain(|agent| !agent.faults.contains(&NodeFault::DiskUnwritable));
     }
-    try_join_all(agents.iter().map(|agent| controller.call_node(&agent.name, &call, CALL_TIMEOUT))).await.map(drop)
+    let checks = agents.iter().map(|agent| async {
+        let host =
+            crate::dependencies::probe_host(controller, &agent.name, directory.as_deref(), &requirements).await?;
+        check_host(&agent.name, &host, &requirements, false)
+    });
+    try_join_all(checks).await.map(drop)
 }
 
 pub async fn cancel_import(controller: &Controller, request: &RequestId, name: &String) -> Result<()> {

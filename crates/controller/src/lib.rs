@@ -18,6 +18,7 @@ mod computes;
 mod controller;
 mod database_deletion;
 mod databases;
+mod dependencies;
 mod drain_progress;
 mod drain_swaps;
 mod endpoint_transfer;

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use branchline_metadata::records::{NodeRecord, NodeRole};
+use branchline_metadata::records::{HostVersionsRecord, NodeRecord, NodeRole};
 use branchline_metadata::{Transaction, Versioned};
 use branchline_rpc::calls::gateway::SyncDrain;
 use branchline_types::{Error, NodeName, Result};
@@ -58,6 +58,9 @@ pub async fn drain_node(controller: &Controller, request: &RequestId, name: &str
                 "draining {name} needs {required_count} other reachable {} nodes, but the cluster has {peer_count}; add one first",
                 node.role
             )));
+        }
+        if node.role == NodeRole::ComputeAgent {
+            crate::dependencies::check_drain(controller, &node.name).await?;
         }
         let draining = NodeRecord { is_draining: true, ..node.value.clone() };
         // Concurrent drains must not count each other's nodes.
@@ -125,7 +128,9 @@ pub async fn undrain_node(controller: &Controller, request: &RequestId, name: &s
 pub async fn remove_node(controller: &Controller, request: &RequestId, name: &str) -> Result<()> {
     let build_transaction = || async {
         let node = drain_node(controller, request, name).await?;
-        let transaction = Transaction::new().delete_records::<DrainSwapRecord>(&node.name);
+        let transaction = Transaction::new()
+            .delete_records::<DrainSwapRecord>(&node.name)
+            .delete_record::<HostVersionsRecord>(&node.name);
         Ok((transaction.require_unchanged(&node).delete_record::<NodeRecord>(&node.name), ()))
     };
     request.commit_once(controller, "remove", build_transaction).await

@@ -200,7 +200,9 @@ pub fn reserve_compute_agent(
         || controller.computes.get_record(&branch).is_some_and(|compute| compute.get_primary().is_test_branch);
     let demand = CacheDemand::from_branch(controller, branch, is_test_branch);
     let reserved: Vec<_> = reservations.values().map(|(node, demand, _)| (node.clone(), *demand)).collect();
-    let agents = rank_agents(controller, priority, demand, avoided_node, &reserved)?;
+    let mut agents = rank_agents(controller, priority, demand, avoided_node, &reserved)?;
+    let is_matching = crate::dependencies::build_host_filter(controller, branch);
+    agents.sort_by_cached_key(|node| !is_matching(node));
     let node = agents.into_iter().find(|node| permitted_nodes.is_none_or(|permitted| permitted.contains(node)));
     let node = node.ok_or_else(|| Error::unavailable(format!("none of {permitted_nodes:?} accepts a server")))?;
     reservations.insert(branch, (node.clone(), demand, Instant::now()));

@@ -10,12 +10,13 @@ pub const MAX_STANDBY_COUNT: u64 = 1;
 /// From a restore's request until its server has connections, apart from warming.
 const START_SECONDS: u64 = 2;
 
-/// Returns the standby, if its host can take a new server.
+/// Returns the standby, if its host can take a new server, and no other matches the branch better.
 pub fn find_usable_standby<'a>(controller: &Controller, compute: &'a ComputeRecord) -> Option<&'a ComputeSpec> {
     compute.get_standby().filter(|standby| {
         let status = controller.compute_statuses.get_record(&(compute.branch, standby.id));
         controller.nodes.get_record(&standby.node).is_some_and(|node| node.is_eligible_for(NodeRole::ComputeAgent))
             && !status.is_some_and(|status| status.is_faulty())
+            && crate::dependencies::build_host_filter(controller, compute.branch)(&standby.node)
     })
 }
 

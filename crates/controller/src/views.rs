@@ -113,6 +113,10 @@ pub async fn list_branches(
                 parent = metadata.get_record::<BranchRecord>(&id).await?.map(|record| record.value.name);
             }
         }
+        let assignment = controller.computes.get_record(&branch.id);
+        let servers = assignment.iter().flat_map(|compute| compute.iterate_specs());
+        let host_mismatches =
+            servers.flat_map(|spec| controller.dependencies.describe_mismatches(branch, &spec.node)).collect();
         views.push(api::Branch {
             name: branch.name.clone(),
             database: database.name.clone(),
@@ -147,6 +151,7 @@ pub async fn list_branches(
             assignment: primaries
                 .get(&branch.id)
                 .map(|primary| api::Assignment { postgres_directory: primary.postgres_directory.clone() }),
+            host_mismatches,
             swap_progress: replacements.get(&branch.id).map(|replacement| replacement.progress.clone()),
             swap: None,
             left_behind: None,

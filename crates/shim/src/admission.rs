@@ -448,6 +448,7 @@ unsafe extern "C" fn process_utility(
     // SAFETY: the arguments are PostgreSQL's.
     unsafe {
         restrictions::check_utility_statement(sys::PlannedStmt::utilityStmt.read_value(statement));
+        crate::dependency_changes::record_statement(statement, text);
         crate::history::record_statement(sys::PlannedStmt::utilityStmt.read_value(statement), context);
         let tag = sys::CreateCommandTag(sys::PlannedStmt::utilityStmt.read_value(statement));
         let command = borrow_text(sys::GetCommandTagName(tag));

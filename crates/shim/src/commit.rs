@@ -107,6 +107,7 @@ pub fn finish_transaction(is_committed: bool) {
         late_cancellation::defer_cancellation();
         crate::session_state::record_committed_write();
     }
+    crate::dependency_changes::finish_transaction();
     admission::finish_transaction();
 }
 

@@ -6,6 +6,8 @@
 
 #![allow(unsafe_code)]
 
+mod custom_plans;
+
 use std::ffi::{c_char, c_int, c_uint, c_void};
 use std::mem::ManuallyDrop;
 use std::ptr;
@@ -116,6 +118,7 @@ impl Collector {
 }
 
 pub fn install_hooks() {
+    custom_plans::install_hook();
     NEXT_ACCESS_HOOK.get_or_init(|| read_global!(object_access_hook));
     // SAFETY: the postmaster has one thread, and the callbacks ignore their argument.
     unsafe {
@@ -360,7 +363,8 @@ enum ChangeSize {
 /// Returns nothing for a transaction that is too small to be a batch, and then needs no catalog look-up. An error leaks the list.
 fn sum_row_counts() -> ManuallyDrop<Vec<TableCounts>> {
     let mut tables = ManuallyDrop::new(Vec::<TableCounts>::new());
-    if iterate_row_counts().map(RowCounts::get_total).sum::<i64>() < MIN_BATCH_ROW_COUNT {
+    if iterate_row_counts().map(RowCounts::get_total).sum::<i64>() < MIN_BATCH_ROW_COUNT && !custom_plans::has_counts()
+    {
         return tables;
     }
     for counts in iterate_row_counts().filter(|counts| counts.is_user_table()) {
@@ -377,6 +381,20 @@ fn sum_row_counts() -> ManuallyDrop<Vec<TableCounts>> {
             }
             add_row_counts(&mut tables, counts.table, false, counts);
         }
+    }
+    for reported in std::iter::from_fn(custom_plans::take_table_counts).filter(|counts| counts.is_user_table()) {
+        let totals = tables.iter().filter(|total| total.counts.table == reported.table);
+        let total = totals.max_by_key(|total| total.includes_children);
+        let (updated, deleted) = total.map_or((0, 0), |total| (total.counts.updated, total.counts.deleted));
+        let uncounted = RowCounts {
+            updated: (reported.updated - updated).max(0),
+            deleted: (reported.deleted - deleted).max(0),
+            ..reported
+        };
+        if total.is_some_and(|total| total.includes_children) {
+            add_row_counts(&mut tables, reported.table, true, uncounted);
+        }
+        add_row_counts(&mut tables, reported.table, false, uncounted);
     }
     tables
 }
@@ -484,6 +502,7 @@ extern "C" fn handle_transaction_event(event: sys::XactEvent, _: *mut c_void) {
         sys::XACT_EVENT_PRE_COMMIT | sys::XACT_EVENT_PRE_PREPARE if has_transaction_id() => log_summary(),
         sys::XACT_EVENT_COMMIT | sys::XACT_EVENT_ABORT | sys::XACT_EVENT_PREPARE => {
             *lock_collector() = Collector::new();
+            custom_plans::discard_counts(0);
         }
         _ => {}
     }
@@ -498,5 +517,6 @@ extern "C" fn handle_subtransaction_event(
 ) {
     if event == sys::SUBXACT_EVENT_ABORT_SUB {
         lock_collector().changes.retain(|change| change.subtransaction < subtransaction);
+        custom_plans::discard_counts(subtransaction);
     }
 }

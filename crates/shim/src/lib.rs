@@ -27,6 +27,7 @@ mod client_address;
 mod commit;
 mod commit_exposure;
 mod database_copy;
+mod dependency_changes;
 mod early_release;
 mod errors;
 mod explicit_flush;

@@ -9,6 +9,7 @@
 
 mod agent_login;
 mod catalog_text;
+pub mod dependencies;
 mod error;
 mod history;
 mod id;

@@ -191,6 +191,7 @@ impl BranchCommand {
 }
 
 pub fn format_branch(branch: &Branch) -> String {
+    let warnings: String = branch.host_mismatches.iter().map(|mismatch| format!("\nWarning: {mismatch}.")).collect();
     format_fields([
         ("Branch", format!("{}/{}", branch.database, branch.name)),
         ("Parent", format_optional(branch.parent.as_ref())),
@@ -203,7 +204,7 @@ pub fn format_branch(branch: &Branch) -> String {
         ("Owner", format_optional(branch.owner.as_ref())),
         ("Endpoints", format_list(&branch.endpoints)),
         ("Server", format_server(branch)),
-    ])
+    ]) + &warnings
 }
 
 fn format_server(branch: &Branch) -> String {

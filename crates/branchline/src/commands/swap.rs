@@ -39,6 +39,9 @@ pub struct SwapArguments {
     /// Abort the transactions that block the swap
     #[arg(long)]
     force: bool,
+    /// Allow another ICU or libc collation version; the affected indexes can give wrong results until you REINDEX them
+    #[arg(long)]
+    accept_collation_change: bool,
     /// With --all: how many swaps run at once
     #[arg(long, value_name = "N", default_value_t = 4, value_parser = clap::value_parser!(u16).range(1..))]
     concurrency: u16,
@@ -58,6 +61,7 @@ impl SwapArguments {
             postgres_directory: self.postgres.as_ref().map(std::path::absolute).transpose()?,
             timeout_millis: self.timeout.map(|timeout| timeout.as_millis() as u64),
             force: self.force,
+            accept_collation_change: self.accept_collation_change,
         };
         let Some(name) = &self.branch else { return self.swap_all_servers(session, &client, &request).await };
         let start_time = Instant::now();
@@ -87,6 +91,7 @@ impl SwapArguments {
             let is_before_limit = |time| self.started_before.is_none_or(|limit| time < limit);
             branch.compute.as_ref().is_some_and(|compute| is_before_limit(compute.started_at))
         };
+        send_installation(client, request, true).await?;
         let mut names = list_branch_names(client, |branch| is_old(branch) || is_unpatched(branch)).await?;
         let resume_hint = format!("To resume, repeat the command with --started-before {started_before}");
         session.output.print_note(&format!("Swapping {} servers. {resume_hint}", names.len()));
@@ -124,10 +129,9 @@ impl SwapArguments {
         }
         let is_accepted = first_error.borrow().is_none();
         let mut is_installation_set = false;
-        if is_accepted && let Some(postgres_directory) = request.postgres_directory.clone() {
+        if is_accepted && request.postgres_directory.is_some() {
             let set_installation = async {
-                let installation = Installation { postgres_directory };
-                let _: Installation = client.send_body(Method::PUT, &["postgres"], &installation).await?;
+                send_installation(client, request, false).await?;
                 is_installation_set = true;
                 // Until now, stopped branches have started with the previous installation.
                 list_branch_names(client, is_unpatched).await
@@ -222,6 +226,14 @@ pub fn format_losses(branch: &str, summary: &SwapSummary) -> String {
     let processes = summary.ended_processes.iter().map(|item| format!("Ended {item}"));
     let rollbacks = summary.rolled_back_transactions.iter().map(|item| format!("Rolled back {item}"));
     restart.chain(connections).chain(processes).chain(rollbacks).map(|line| format!("\n{branch}: {line}")).collect()
+}
+
+/// Makes the request's installation, if it has one, that of every later server.
+async fn send_installation(client: &ApiClient, request: &SwapCompute, dry_run: bool) -> Result<()> {
+    let Some(postgres_directory) = request.postgres_directory.clone() else { return Ok(()) };
+    let installation =
+        Installation { postgres_directory, accept_collation_change: request.accept_collation_change, dry_run };
+    client.send_body(Method::PUT, &["postgres"], &installation).await.map(|_: Installation| ())
 }
 
 async fn swap_server(client: &ApiClient, name: &BranchName, request: &SwapCompute) -> Result<Branch> {

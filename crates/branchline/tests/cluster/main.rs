@@ -19,6 +19,7 @@ mod corrupt_compute_disk;
 mod database_life_cycle;
 mod default_branch;
 mod demo;
+mod dependencies;
 mod deployment;
 mod drivers;
 mod durability;

@@ -67,6 +67,7 @@ impl ManualSwap {
             is_forced: false,
             remaining_time: TIMEOUT,
             unreported_writer_timeout: TIMEOUT,
+            accepts_collation_change: false,
         };
         let has_switched = async || {
             matches!(call_agent(&self.cluster, &old.node, &request).await.unwrap(), SwitchOutcome::Switched { .. })

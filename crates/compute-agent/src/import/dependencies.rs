@@ -1,31 +1,24 @@
 //! The shared libraries and locales that the source's catalogs refer to. A base backup does not contain them.
 
-use std::collections::BTreeSet;
-use std::path::Path;
+use std::collections::{BTreeMap, BTreeSet};
 
-use branchline_rpc::calls::import::{CheckDependencies, SourceDependencies};
-use branchline_runtime::{PostgresInstallation, run_command};
-use branchline_types::{Error, NodeName, Result, Secret};
+use branchline_types::dependencies::{Dependency, Requirement};
+use branchline_types::{Result, Secret};
 
 use super::closed_databases;
 use super::connection::{ConnectionKind, SourceConnection, build_protocol_error, parse_source_uri};
-use crate::blocking::run_blocking;
-use crate::confinement::DATA_DIRECTORY_ALIAS;
-use crate::directory::ServerDirectory;
+use crate::dependencies::build_library_query;
 
 /// A connection limit of -2 marks a database whose `DROP DATABASE` was interrupted. OID 4 is the `template0` of `initdb`.
 const DATABASES_QUERY: &str = "SELECT oid, datname, datallowconn, datcollate, datctype FROM pg_database \
     WHERE (datallowconn OR oid <> 4) AND datconnlimit <> -2";
-const LIBRARIES_QUERY: &str = r#"
-    SELECT probin FROM pg_proc JOIN pg_language language ON language.oid = prolang WHERE lanname = 'c'
-    UNION SELECT btrim(string_to_table(substring(setting FROM '^session_preload_libraries=(.*)'), ','), ' "')
-    FROM pg_db_role_setting, unnest(setconfig) setting"#;
 
-pub async fn list_dependencies(uri: &Secret) -> Result<SourceDependencies> {
+/// Lists each dependency once, with no collation version, and with the default `dynamic_library_path`.
+pub async fn list_dependencies(uri: &Secret) -> Result<Vec<Requirement>> {
     let list_databases = || async { SourceConnection::connect(uri).await?.run_command(DATABASES_QUERY).await };
     let mut pending_rows = list_databases().await?;
     let mut inspected_oids = BTreeSet::new();
-    let mut dependencies = SourceDependencies::default();
+    let mut databases = BTreeMap::new();
     let mut config = parse_source_uri(uri)?;
     while let Some(row) = pending_rows.pop() {
         let [oid, database, allows_connections, locales @ ..] = &row[..] else {
@@ -39,7 +32,7 @@ pub async fn list_dependencies(uri: &Secret) -> Result<SourceDependencies> {
                 return closed_databases::list_libraries(uri, oid).await;
             }
             let mut connection = SourceConnection::connect_with(config.dbname(database), ConnectionKind::Sql).await?;
-            Ok(connection.run_command(LIBRARIES_QUERY).await?.concat())
+            Ok(connection.run_command(&build_library_query(0)).await?.concat())
         };
         let libraries = match list_libraries.await {
             Ok(libraries) => libraries.into_iter(),
@@ -52,58 +45,13 @@ pub async fn list_dependencies(uri: &Secret) -> Result<SourceDependencies> {
                 continue;
             }
         };
-        for library in libraries.filter(|library| !library.is_empty()) {
-            dependencies.libraries.insert(library, database.clone());
-        }
-        dependencies.locales.extend(locales.iter().cloned());
+        let libraries = libraries.map(|name| Dependency::Library { name, search_path: "$libdir".into() });
+        let locales = locales.iter().filter_map(|locale| Dependency::from_libc_locale(locale));
+        databases.extend(libraries.chain(locales).map(|dependency| (dependency, database.clone())));
         inspected_oids.insert(oid.clone());
     }
-    Ok(dependencies)
-}
-
-/// Returns `Refused` with all that this host lacks. `directory` is scratch space.
-pub async fn check_dependencies(
-    node: &NodeName,
-    installation: PostgresInstallation,
-    directory: ServerDirectory,
-    call: CheckDependencies,
-) -> Result<()> {
-    let CheckDependencies { dependencies, library_path } = call;
-    let list_missing = move || {
-        let library_directory = run_command(installation.build_command("pg_config").arg("--pkglibdir"))?;
-        let mut missing = BTreeSet::new();
-        for (library, database) in &dependencies.libraries {
-            if !has_library(library, library_path.as_deref().unwrap_or("$libdir"), library_directory.trim_end()) {
-                missing.insert(format!("the library {library:?} (used in database {database:?})"));
-            }
-        }
-        directory.write_file("postgresql.conf", b"")?;
-        for locale in &dependencies.locales {
-            // PostgreSQL validates this setting with `setlocale`.
-            let mut command = installation.build_command("postgres");
-            command.args(["-C", "port", "-D", DATA_DIRECTORY_ALIAS]).arg(format!("--lc_monetary={locale}"));
-            if directory.run_program(command).is_err() {
-                missing.insert(format!("the locale {locale:?}"));
-            }
-        }
-        Ok(Vec::from_iter(missing).join(", "))
-    };
-    match run_blocking(list_missing).await? {
-        missing if missing.is_empty() => Ok(()),
-        missing => Err(Error::refused(format!(
-            "{node} lacks {missing}; install each on every compute host, or remove its use from the source"
-        ))),
-    }
-}
-
-/// Searches as PostgreSQL 18 does for a C function's library. `library_path` is `dynamic_library_path`.
-fn has_library(name: &str, library_path: &str, library_directory: &str) -> bool {
-    let exists = |path: &str| {
-        let path = path.strip_prefix("$libdir").map_or(path.to_owned(), |rest| format!("{library_directory}{rest}"));
-        Path::new(&path).is_file() || Path::new(&format!("{path}.so")).is_file()
-    };
-    match name.strip_prefix("$libdir/").unwrap_or(name) {
-        file_name if file_name.contains('/') => exists(name),
-        file_name => library_path.split(':').any(|directory| exists(&format!("{directory}/{file_name}"))),
-    }
+    Ok(databases
+        .into_iter()
+        .map(|(dependency, database)| Requirement::new(dependency, database, Some(String::new())))
+        .collect())
 }

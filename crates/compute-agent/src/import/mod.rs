@@ -46,11 +46,6 @@ pub fn build_routes(agent: &Arc<Agent>) -> Router {
             access_rules::read_access_rules(&mut SourceConnection::connect(&uri).await?).await
         })
         .add_handler(|_, ListDependencies { uri }| async move { dependencies::list_dependencies(&uri).await })
-        .add_handler(|agent, call| async move {
-            let directory = agent.servers.directories.create_directory()?;
-            let installation = agent.servers.installations.default.clone();
-            dependencies::check_dependencies(&agent.cluster.context.name, installation, directory, call).await
-        })
         .add_handler(|agent, FindCutoverLsn { name, is_forced }| async move {
             source::find_cutover_lsn(&agent.cluster, &name, is_forced).await
         })

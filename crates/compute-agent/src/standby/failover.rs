@@ -7,7 +7,7 @@
 use std::sync::OnceLock;
 
 use branchline_log::LogClient;
-use branchline_metadata::records::{ComputeRecord, ComputeStatusRecord, NodeRole};
+use branchline_metadata::records::{ComputeRecord, ComputeSpec, ComputeStatusRecord, NodeRole};
 use branchline_rpc::calls::swap_timeouts::PROMOTION_TIMEOUT;
 use branchline_types::{BranchId, ComputeId, Error, Result};
 use bytes::Bytes;
@@ -102,6 +102,12 @@ pub async fn assign_ready_standby(records: &Records, branch: BranchId, primary: 
     if !node.is_some_and(|node| node.is_eligible_for(NodeRole::ComputeAgent))
         || !status.is_some_and(|status| status.state.get_ready_standby_pid().is_some() && !status.is_faulty())
     {
+        return Ok(false);
+    }
+    let get_mismatch = |spec: &ComputeSpec| {
+        Some(records.dependencies.get_mismatch(&*records.branches.get_record(&branch)?, &spec.node))
+    };
+    if get_mismatch(standby) > get_mismatch(record.get_primary()) {
         return Ok(false);
     }
     let promotion = standby.build_promotion(metadata, branch).await?.require_unchanged(&record);

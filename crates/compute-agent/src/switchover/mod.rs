@@ -12,10 +12,12 @@ mod processes;
 mod readiness;
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use branchline_compute_shared::FLUSH_WAL_SQL;
 use branchline_rpc::RpcClient;
 use branchline_rpc::calls::agent::{AttemptSwitch, PromoteStandby, SwitchOutcome};
+use branchline_rpc::calls::dependencies::DEPENDENCY_CALL_TIMEOUT;
 use branchline_rpc::calls::gateway::*;
 use branchline_rpc::calls::swap_timeouts::*;
 use branchline_types::{Error, Result};
@@ -104,7 +106,11 @@ impl Attempt<'_> {
     /// Returns once the replacement is warm, and has a backend for each connection.
     async fn prepare_replacement(&self) -> Result<ServerAddress> {
         self.check_takeover()?;
-        let found = self.replacement.find_ready_server().await;
+        let find_server = async {
+            let server = self.replacement.find_ready_server().await?;
+            self.check_dependencies(DEPENDENCY_CALL_TIMEOUT / 2).await.map(|()| server)
+        };
+        let found = find_server.await;
         // A refusal would abandon the forced swap too.
         let server = self.check_takeover().and(found)?;
         self.backends.prepare_on(&server).await?;
@@ -141,6 +147,15 @@ impl Attempt<'_> {
     async fn check_readiness(&self, server: &ServerAddress) -> Result<Readiness<'_>> {
         self.check_takeover()?;
         Ok(tokio::try_join!(self.replacement.check_readiness(server), self.backends.check_readiness())?.0)
+    }
+
+    async fn check_dependencies(&self, step_timeout: Duration) -> Result<()> {
+        let record = self.cluster.records.assignments.get_record(&self.compute.branch);
+        let spec =
+            record.and_then(|record| record.iterate_specs().find(|spec| spec.id == self.call.replacement).cloned());
+        let spec = spec.ok_or_else(|| Error::unavailable("the old server's agent does not know the replacement"))?;
+        let server = &self.primary.server;
+        server.requirements.check_replacement(server, self.rpc, self.call, &spec, step_timeout).await
     }
 
     async fn begin_pause(&self, server: &ServerAddress) -> Result<Pause<'_>> {
@@ -198,6 +213,8 @@ impl Attempt<'_> {
         if Assignment::from_record(record.as_ref().map(|record| &record.value), server.compute) != Assignment::Standby {
             return Err(Error::refused("the swap was abandoned"));
         }
+        // A transaction for which the drain has waited can have added a requirement.
+        self.check_dependencies(CALL_TIMEOUT / 4).await?;
         if !Arc::ptr_eq(&self.compute.get_primary()?, self.primary) {
             return Err(Error::unavailable("the old server has restarted"));
         }

@@ -78,6 +78,9 @@ pub struct SwapCompute {
     pub timeout_millis: Option<u64>,
     #[serde(default)]
     pub force: bool,
+    /// Allows another version of a collation in use. Its indexes can give wrong results until they are rebuilt.
+    #[serde(default)]
+    pub accept_collation_change: bool,
 }
 
 /// `GET /v1/databases/{database}/branches` (an array, oldest first) and `GET …/branches/{branch}`. It is also the result
@@ -110,6 +113,9 @@ pub struct Branch {
     /// Null for a stopped branch. Unlike `compute`, it is present while the server starts or restarts.
     #[serde(default)]
     pub assignment: Option<Assignment>,
+    /// The libraries and collation versions that the branch uses, and that the host of one of its servers lacks.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub host_mismatches: Vec<String>,
     /// What a swap that is in progress is waiting for.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub swap_progress: Option<String>,
@@ -168,6 +174,12 @@ pub struct Assignment {
 pub struct Installation {
     #[schema(value_type = String)]
     pub postgres_directory: PathBuf,
+    /// As in `SwapCompute`.
+    #[serde(default)]
+    pub accept_collation_change: bool,
+    /// Only checks the libraries and collations of every branch.
+    #[serde(default)]
+    pub dry_run: bool,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]

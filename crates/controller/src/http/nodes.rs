@@ -61,6 +61,9 @@ async fn set_installation(
     State(controller): Shared,
     Body(installation): Body<Installation>,
 ) -> ApiResult<Installation> {
-    swap::set_default_installation(&controller, &installation.postgres_directory).await?;
+    swap::check_default_installation(&controller, &installation).await?;
+    if !installation.dry_run {
+        swap::set_default_installation(&controller, &installation.postgres_directory).await?;
+    }
     Ok(Json(installation))
 }

@@ -68,6 +68,7 @@ pub async fn compare_hosts(
         hosts.retain(|node| *node != primary.node);
     }
     hosts.sort_by_key(|node| current.get_standby().is_none_or(|standby| standby.node != *node));
+    hosts.sort_by_cached_key(|node| crate::dependencies::get_mismatch(controller, current.branch, node));
     let key = ComparisonKey {
         suspect_host: probes_own_host.then(|| primary.node.clone()),
         other_hosts: hosts.into_iter().take(MAX_COMPARED_HOSTS).collect(),

@@ -5,11 +5,13 @@ use std::sync::Arc;
 use branchline_metadata::records::{ComputeState, ComputeStatusRecord, DatabaseRecord, EndpointRecord};
 use branchline_node::{MetricLabels, SampledMetric};
 use branchline_types::BranchId;
+use branchline_types::dependencies::Mismatch;
 use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 
 use crate::api::RestoreReadiness;
 use crate::controller::Controller;
+use crate::dependencies::get_mismatch;
 use crate::endpoints::WRITES_ENDPOINT;
 use crate::standbys::estimate_readiness;
 
@@ -80,6 +82,31 @@ pub fn register_endpoint_gauges(controller: &Arc<Controller>) {
         let branch = controller.branches.get_record(&endpoint.branch)?;
         (!endpoint.is_read_only).then_some(!branch.scheduled_jobs.is_enabled)
     });
+}
+
+pub fn register_dependency_gauge(controller: &Arc<Controller>) {
+    let help = "Servers of the database whose host lacks a library or a collation version that their branch uses";
+    SampledMetric::create_gauge("mismatched_servers", help).register_sampler(
+        &controller.context,
+        controller,
+        |controller| {
+            let read_sample = |database: &DatabaseRecord| {
+                let computes = controller.computes.list_records(&database.id);
+                let servers = computes
+                    .iter()
+                    .flat_map(|compute| compute.iterate_specs().map(|spec| (compute.branch, &spec.node)));
+                let count =
+                    servers.filter(|(branch, node)| get_mismatch(controller, *branch, node) != Mismatch::None).count();
+                (vec![("database", database.name.clone())], (count as u32).into())
+            };
+            let databases = controller.databases.list_records(&());
+            databases
+                .iter()
+                .filter(|database| database.is_ready && database.deleted_at.is_none())
+                .map(|database| read_sample(database))
+                .collect()
+        },
+    );
 }
 
 pub fn register_readiness_gauges(controller: &Arc<Controller>) {

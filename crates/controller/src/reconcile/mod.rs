@@ -49,6 +49,7 @@ pub async fn run_reconcilers(controller: Arc<Controller>) -> Infallible {
     let login_reconciler = logins::LoginReconciler::new(&controller);
     let timeline_reconciler = timelines::TimelineReconciler::new(&controller);
     metrics::register_endpoint_gauges(&controller);
+    metrics::register_dependency_gauge(&controller);
     metrics::register_readiness_gauges(&controller);
     let pass_seconds = metrics::register_pass_histogram(&controller);
     let mut schedule = PassSchedule::new();

@@ -79,6 +79,10 @@ async fn find_other_host(controller: &Controller, current: &ComputeRecord) -> Op
     let demand = CacheDemand::from_branch(controller, current.branch, false);
     let mut hosts = placement::rank_agents(controller, Priority::Production, demand, None, &[]).ok()?;
     hosts.retain(|host| current.iterate_specs().all(|spec| spec.node != *host));
+    let is_matching = crate::dependencies::build_host_filter(controller, current.branch);
+    // A standby without a matching host would otherwise move from one to the next.
+    hosts.retain(|host| is_matching(host) || current.get_standby().is_none_or(|standby| is_matching(&standby.node)));
+    hosts.sort_by_cached_key(|host| !is_matching(host));
     for host in hosts.into_iter().take(MAX_PROBED_HOSTS) {
         if find_storage_fault(controller, current.branch, &host).await == Ok(None) {
             return Some(host);

@@ -9,10 +9,28 @@ use branchline_types::{Result, ResultExt};
 use futures::future::try_join_all;
 
 use super::PREPARATION_TIMEOUT;
+use crate::api::Installation;
 use crate::controller::Controller;
+use crate::dependencies::{Destinations, list_agents};
 
 pub async fn get_default_installation(controller: &Controller) -> Result<Option<PathBuf>> {
     Ok(controller.metadata.get_record::<InstallationRecord>(&()).await?.map(|record| record.value.postgres_directory))
+}
+
+/// Returns `Refused` if a branch, running or stopped, would lose a library or change a collation on every host.
+pub async fn check_default_installation(controller: &Controller, installation: &Installation) -> Result<()> {
+    let directory = Some(installation.postgres_directory.as_path());
+    let is_affected = |branch: &BranchRecord| {
+        let database = controller.databases.get_record(&branch.id.get_database());
+        let is_live = branch.deleted_at.is_none() && database.is_some_and(|database| database.deleted_at.is_none());
+        is_live && branch.postgres_directory.as_deref() != directory
+    };
+    let branches = controller.branches.list_records(&());
+    let branches: Vec<_> = branches.iter().filter(|branch| is_affected(branch)).map(|branch| branch.id).collect();
+    let accepts_collation_change = installation.accept_collation_change;
+    let destinations =
+        Destinations { hosts: &list_agents(controller), postgres_directory: directory, accepts_collation_change };
+    destinations.check_branches(controller, &branches).await
 }
 
 /// A stopped branch can start on any compute agent, so each of them must accept `directory`.

@@ -23,11 +23,12 @@ use branchline_types::{BranchId, ComputeId, Error, NodeName, Result};
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
-pub use self::installation::{get_default_installation, set_default_installation};
+pub use self::installation::{check_default_installation, get_default_installation, set_default_installation};
 pub use self::summary::complete_summary;
 use self::switchover::Switchover;
 use crate::api::{SwapCompute, SwapSummary};
 use crate::controller::{Controller, RETRY_DELAY, retry_until_timeout};
+use crate::dependencies::{self, Destinations};
 use crate::placement::{self, Priority};
 use crate::request::RequestId;
 use crate::resources::CacheDemand;
@@ -60,9 +61,17 @@ pub async fn swap_compute(
         SwapPlan::Start => None,
         SwapPlan::Restart => Some(summarize_restart("the old server did not respond")),
         SwapPlan::Switch => Some(
-            Switchover { controller, branch, id, is_forced: options.force, drain_timeout, deadline }
-                .run_attempts()
-                .await?,
+            Switchover {
+                controller,
+                branch,
+                id,
+                is_forced: options.force,
+                accepts_collation_change: options.accept_collation_change,
+                drain_timeout,
+                deadline,
+            }
+            .run_attempts()
+            .await?,
         ),
     };
     computes::wait_for_compute(controller, branch).await?;
@@ -116,7 +125,7 @@ async fn build_assignment(
     let branch_record = names::get_live_branch(controller, branch).await?;
     let standby = current.as_ref().and_then(|current| find_usable_standby(controller, current));
     let old = current.as_ref().map(|current| current.get_primary());
-    let spec = choose_spec(controller, &branch_record, old, standby, options).await?;
+    let spec = choose_spec(controller, &branch_record, old, standby, is_serving, options).await?;
     let mut id = spec.id;
     let node = spec.node.clone();
     let (transaction, plan) = match &current {
@@ -186,24 +195,30 @@ async fn choose_spec(
     branch: &BranchRecord,
     old: Option<&ComputeSpec>,
     standby: Option<&ComputeSpec>,
+    is_serving: bool,
     options: &SwapCompute,
 ) -> Result<ComputeSpec> {
     let is_test_branch = old.is_some_and(|old| old.is_test_branch) && !controller.has_endpoint(branch.id);
     let demand = CacheDemand::from_branch(controller, branch.id, is_test_branch);
     let standby = standby.filter(|standby| !placement::has_healthier_peer(controller, &standby.node));
-    let node = match (&options.node, standby) {
-        (Some(name), _) => check_agent(controller, name).await?,
+    let rank_agents =
+        || placement::rank_agents(controller, Priority::Production, demand, old.map(|spec| &spec.node), &[]);
+    let mut hosts = match (&options.node, standby) {
+        (Some(name), _) => vec![check_agent(controller, name).await?],
         // The replacement loads its cache from that host's disk.
-        (None, Some(standby)) => standby.node.clone(),
-        (None, None) => {
-            placement::rank_agents(controller, Priority::Production, demand, old.map(|spec| &spec.node), &[])?
-                .swap_remove(0)
-        }
+        (None, Some(standby)) => [vec![standby.node.clone()], rank_agents().unwrap_or_default()].concat(),
+        (None, None) => rank_agents()?,
     };
+    hosts.sort_by_cached_key(|node| dependencies::get_mismatch(controller, branch.id, node));
     let postgres_directory = options
         .postgres_directory
         .clone()
         .or_else(|| old.map_or(&branch.postgres_directory, |old| &old.postgres_directory).clone());
+    let accepts_collation_change = options.accept_collation_change;
+    let destinations =
+        Destinations { hosts: &hosts, postgres_directory: postgres_directory.as_deref(), accepts_collation_change };
+    let requirements = dependencies::list_requirements(controller, branch, is_serving).await;
+    let node = destinations.choose_host(controller, branch, &requirements).await?;
     if let Some(directory) = postgres_directory.clone() {
         controller.call_node(&node, &CheckInstallation { directory }, PREPARATION_TIMEOUT).await?;
     }

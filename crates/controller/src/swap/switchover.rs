@@ -33,6 +33,7 @@ pub struct Switchover<'a> {
     pub id: ComputeId,
     /// Open transactions do not prevent the switch.
     pub is_forced: bool,
+    pub accepts_collation_change: bool,
     /// How long one attempt waits for open transactions.
     pub drain_timeout: Duration,
     pub deadline: Instant,
@@ -217,6 +218,7 @@ impl Switchover<'_> {
             gateway_addresses,
             unreachable_gateways,
             is_forced: self.is_forced,
+            accepts_collation_change: self.accepts_collation_change,
             remaining_time,
             unreported_writer_timeout,
         };

@@ -177,6 +177,7 @@ pub struct AttemptSwitch {
     pub remaining_time: Duration,
     /// The time until a forced swap may end the transactions of `unreachable_gateways`, and those that lock a catalog.
     pub unreported_writer_timeout: Duration,
+    pub accepts_collation_change: bool,
 }
 define_call!(AttemptSwitch => SwitchOutcome);
 

@@ -1,7 +1,6 @@
 //! Calls that compute agents serve for imports. Controllers never connect to a source themselves.
 
-use std::collections::{BTreeMap, BTreeSet};
-
+use branchline_types::dependencies::Requirement;
 use branchline_types::{BranchId, Lsn, Secret};
 use serde::{Deserialize, Serialize};
 
@@ -34,24 +33,7 @@ define_call!(ReadAccessRules => String);
 pub struct ListDependencies {
     pub uri: Secret,
 }
-define_call!(ListDependencies => SourceDependencies);
-
-/// What the source's catalogs need from the host that runs them.
-#[derive(Debug, Default, Serialize, Deserialize)]
-pub struct SourceDependencies {
-    /// Each shared library, with one database that uses it.
-    pub libraries: BTreeMap<String, String>,
-    pub locales: BTreeSet<String>,
-}
-
-/// Returns `Refused` if the agent's host lacks one of `dependencies`.
-#[derive(Debug, Serialize, Deserialize)]
-pub struct CheckDependencies {
-    pub dependencies: SourceDependencies,
-    /// The database's setting `dynamic_library_path`.
-    pub library_path: Option<String>,
-}
-define_call!(CheckDependencies => ());
+define_call!(ListDependencies => Vec<Requirement>);
 
 /// Returns an LSN that covers every commit that the source has acknowledged. If the source is unreachable, it succeeds
 /// only if the source shut down cleanly or `is_forced` is set.

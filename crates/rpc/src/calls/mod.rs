@@ -5,6 +5,7 @@ pub mod agent;
 pub mod archiving;
 pub mod conditional;
 pub mod controller;
+pub mod dependencies;
 pub mod endpoint_state;
 pub mod gateway;
 pub mod history;

@@ -6,7 +6,7 @@ declare_postgres_interface! {
         BackendType = c_uint; BlockNumber = u32; CommandTag = c_uint; Datum = usize; ForkNumber = c_int;
         GucContext = c_uint; GucSource = c_uint; ProcessUtilityContext = c_uint; RmgrId = u8; TimeLineID = u32;
         GucAction = c_uint; ObjectAccessType = c_uint; Oid = u32; TransactionId = u32; XLogRecPtr = u64; XactEvent = c_uint;
-        AttrNumber = i16; TimestampTz = i64; XLTW_Oper = c_uint;
+        AttrNumber = i16; CmdType = c_uint; TimestampTz = i64; XLTW_Oper = c_uint;
         ReplicationSlotPersistency = c_uint; AclMode = u64; AclResult = c_uint;
         ObjectType = c_uint; LogStmtLevel = c_uint; SubTransactionId = u32; SubXactEvent = c_uint;
     }
@@ -18,6 +18,8 @@ declare_postgres_interface! {
         Anum_pg_proc_probin: AttrNumber = 27;
         BOOTSTRAP_SUPERUSERID: Oid = 10;
         CMDTAG_CHECKPOINT: CommandTag = 48;
+        CMD_DELETE: CmdType = 4;
+        CMD_UPDATE: CmdType = 2;
         DatabaseRelationId: Oid = 1262;
         FirstGenbkiObjectId: Oid = 10000;
         FrozenTransactionId: TransactionId = 2;
@@ -89,6 +91,7 @@ declare_postgres_interface! {
         SYNC_REP_WAITING: c_int = 1;
         SYNC_REP_WAIT_COMPLETE: c_int = 2;
         T_AlterTableStmt: c_uint = 146;
+        T_CustomScan: c_uint = 355;
         WAIT_EVENT_ARCHIVER_MAIN: u32 = 0x0500_0000;
         XACT_EVENT_COMMIT: XactEvent = 0;
         XACT_EVENT_ABORT: XactEvent = 2;
@@ -158,14 +161,16 @@ declare_postgres_interface! {
             tuples_updated: i64 = 8, tuples_deleted: i64 = 16, parent: *mut PgStat_TableStatus = 72,
             next: *mut PgStat_TableXactStatus = 80
         }
-        PlannedStmt { jitFlags: c_int = 32, utilityStmt: *mut Node = 144 }
+        EState { es_processed: u64 = 208 }
+        Plan {}
+        PlannedStmt { jitFlags: c_int = 32, planTree: *mut Plan = 40, relationOids: *mut List = 120, utilityStmt: *mut Node = 144, stmt_location: c_int = 152, stmt_len: c_int = 156 }
         Port { sock: c_int = 0, remote_host: *mut c_char = 288, remote_port: *mut c_char = 312, database_name: *mut c_char = 384, user_name: *mut c_char = 392, cmdline_options: *mut c_char = 400, guc_options: *mut List = 408, application_name: *mut c_char = 416, hba: *mut HbaLine = 424 }
         HbaLine {}
         List { length: c_int = 4, elements: *mut ListCell = 16 }
         ListCell {}
         PortalData {}
         QueryCompletion {}
-        QueryDesc { plannedstmt: *mut PlannedStmt = 8 }
+        QueryDesc { operation: CmdType = 0, plannedstmt: *mut PlannedStmt = 8, estate: *mut EState = 80 }
         QueryEnvironment {}
         RelFileLocator { spcOid: Oid = 0, dbOid: Oid = 4, relNumber: Oid = 8 }
         RelationData { rd_rel: *mut FormData_pg_class = 56 }
@@ -190,6 +195,7 @@ declare_postgres_interface! {
 
     callbacks {
         fn ClientAuthentication_hook_type(port: *mut Port, status: c_int);
+        fn ExecutorEnd_hook_type(query: *mut QueryDesc);
         fn ExecutorStart_hook_type(query: *mut QueryDesc, flags: c_int);
         fn GucStringCheckHook(value: *mut *mut c_char, extra: *mut *mut c_void, source: GucSource) -> bool;
         fn GucStringAssignHook(value: *const c_char, extra: *mut c_void);
@@ -216,6 +222,7 @@ declare_postgres_interface! {
         ClientAuthentication_hook: ClientAuthentication_hook_type;
         CritSectionCount: u32;
         DataDir: *mut c_char;
+        ExecutorEnd_hook: ExecutorEnd_hook_type;
         ExecutorStart_hook: ExecutorStart_hook_type;
         ExitOnAnyError: bool;
         GUC_check_errmsg_string: *mut c_char;
@@ -383,6 +390,7 @@ declare_postgres_interface! {
             should_change: bool, level: c_int, is_reload: bool
         ) -> c_int;
         fn smgrGetPendingDeletes(is_commit: bool, files: *mut *mut RelFileLocator) -> c_int;
+        fn standard_ExecutorEnd(query: *mut QueryDesc);
         fn standard_ExecutorStart(query: *mut QueryDesc, flags: c_int);
         fn standard_ProcessUtility(
             statement: *mut PlannedStmt, text: *const c_char, is_tree_read_only: bool, context: ProcessUtilityContext,

@@ -1,0 +1,125 @@
+//! Follows the requirements of a primary, for its swaps and for its `RequirementsRecord`.
+
+use std::time::{Duration, Instant};
+
+use branchline_metadata::Transaction;
+use branchline_metadata::records::{BranchRecord, ComputeSpec, RequirementsRecord};
+use branchline_rpc::RpcClient;
+use branchline_rpc::calls::agent::AttemptSwitch;
+use branchline_rpc::calls::dependencies::ProbeDependencies;
+use branchline_types::dependencies::{HostVersions, Requirement, check_host, list_dependencies};
+use branchline_types::{BranchId, ComputeId, Error, Result};
+use parking_lot::Mutex;
+use tokio::time::{sleep, timeout};
+
+use super::catalogs;
+use crate::records::Records;
+use crate::server::Server;
+
+const POLL_INTERVAL: Duration = Duration::from_secs(1);
+/// A new server's first seconds belong to its clients and to warming.
+const START_DELAY: Duration = Duration::from_secs(10);
+/// Not every statement that ends the use of a dependency is reported, so a list that is not empty expires.
+const LIST_LIFETIME: Duration = Duration::from_secs(300);
+/// Listing takes at most the inverse of this as its share of the time.
+const IDLE_FACTOR: u32 = 20;
+/// Keeps a record below etcd's limit on the size of a request.
+const MAX_RECORDED_COUNT: usize = 200;
+
+#[derive(Default)]
+pub struct RequirementTracker {
+    /// The latest list, with the server's count of dependency changes before it.
+    listing: Mutex<Option<(u32, Vec<Requirement>)>>,
+    /// What the host of a swap's replacement has answered.
+    probe: Mutex<Option<(ComputeId, HostVersions)>>,
+}
+
+impl RequirementTracker {
+    pub async fn list_requirements(&self, server: &Server) -> Result<Vec<Requirement>> {
+        let change_count = server.shared.get_dependency_change_count();
+        let requirements = catalogs::list_requirements(&server.admin).await?;
+        *self.listing.lock() = Some((change_count, requirements.clone()));
+        Ok(requirements)
+    }
+
+    /// Returns `Refused` unless `replacement` may take over from `server`. While no transaction changes the requirements, a
+    /// repeated call sends no query and no message. Otherwise each of these two steps takes at most `step_timeout`.
+    pub async fn check_replacement(
+        &self,
+        server: &Server,
+        rpc: &RpcClient,
+        call: &AttemptSwitch,
+        replacement: &ComputeSpec,
+        step_timeout: Duration,
+    ) -> Result<()> {
+        let (change_count, requirements) = self.listing.lock().clone().unzip();
+        let mut requirements = requirements.unwrap_or_default();
+        if change_count != Some(server.shared.get_dependency_change_count()) {
+            let build_error = |_| Error::unavailable("the libraries and collations in use are not listed yet");
+            match timeout(step_timeout, self.list_requirements(server)).await.map_err(build_error).flatten() {
+                Ok(current) => requirements = current,
+                // A server whose catalogs are locked or unreadable must stay replaceable.
+                Err(error) if call.is_forced => {
+                    tracing::warn!(%error, "a forced swap checks the last known requirements")
+                }
+                Err(error) => return Err(error),
+            }
+        }
+        let dependencies = list_dependencies(&requirements);
+        let probe = self.probe.lock().clone().filter(|(id, _)| *id == replacement.id);
+        let mut versions = probe.map(|(_, versions)| versions).unwrap_or_default();
+        if !dependencies.iter().all(|dependency| versions.iter().any(|(probed, _)| probed == dependency)) {
+            let request = ProbeDependencies { directory: replacement.postgres_directory.clone(), dependencies };
+            versions = rpc.send_call(&call.replacement_address, &request, step_timeout).await?;
+            *self.probe.lock() = Some((replacement.id, versions.clone()));
+        }
+        check_host(&replacement.node, &versions, &requirements, call.accepts_collation_change)
+    }
+}
+
+/// Returns whether the branch has any requirement.
+async fn record_requirements(records: &Records, branch: &BranchRecord, server: &Server) -> Result<bool> {
+    let mut requirements = server.requirements.list_requirements(server).await?;
+    // Many databases can have the same requirement, and placement needs only one of them.
+    if requirements.len() > MAX_RECORDED_COUNT {
+        let get_key = |requirement: &Requirement| (requirement.dependency.clone(), requirement.catalog_version.clone());
+        requirements.sort_by_cached_key(get_key);
+        requirements.dedup_by_key(|requirement| get_key(requirement));
+        requirements.truncate(MAX_RECORDED_COUNT);
+    }
+    let is_empty = requirements.is_empty();
+    if !records.dependencies.find_requirements(branch).map_or(is_empty, |stored| stored.requirements == requirements) {
+        let record = RequirementsRecord { branch: branch.id, requirements };
+        let transaction = Transaction::new().require_present::<BranchRecord>(&branch.id).put_record(&record);
+        records.metadata.commit_transaction(transaction).await?;
+    }
+    Ok(!is_empty)
+}
+
+/// Keeps the `RequirementsRecord` of a primary's branch current. A token's branch only inherits, because every host probes
+/// what is recorded.
+pub async fn publish_requirements(records: &Records, branch: BranchId, server: &Server) {
+    let Some(branch) = records.branches.get_record(&branch).filter(|branch| branch.owner.is_none()) else { return };
+    let (mut recorded_count, mut expiry_time) = (0, Some(Instant::now() + START_DELAY));
+    let mut retry_delay = POLL_INTERVAL;
+    loop {
+        sleep(POLL_INTERVAL).await;
+        let (change_count, start_time) = (server.shared.get_dependency_change_count(), Instant::now());
+        if change_count == recorded_count && expiry_time.is_none_or(|time| start_time < time) {
+            continue;
+        }
+        match record_requirements(records, &branch, server).await {
+            Ok(has_requirements) => {
+                (recorded_count, expiry_time) = (change_count, has_requirements.then(|| start_time + LIST_LIFETIME));
+                retry_delay = POLL_INTERVAL;
+                sleep(start_time.elapsed() * IDLE_FACTOR).await;
+            }
+            Err(error) => {
+                tracing::debug!(%error, "the libraries and collations in use were not recorded");
+                // Each attempt can leave a login that waits for a lock, so the delay has no upper bound.
+                retry_delay *= 4;
+                sleep(retry_delay).await;
+            }
+        }
+    }
+}

@@ -1,0 +1,37 @@
+# Libraries and collation versions of hosts
+
+## Problem
+
+`swap --postgres` accepted a build without pgvector, after which its tables failed with 58P01. After a swap from ICU 75 to 78, a
+primary key accepted 1,432 duplicates of 3,000 keys. A move between hosts can do the same.
+
+## Options
+
+None of the rejected options was built.
+
+|Option|Judgment|
+|---|---|
+|Require equal libraries and versions on both hosts|It refuses most patches of databases that use only the built-in collation|
+|Query the catalogs on the replacement|Its logins conflict with replay, and it cannot answer for a stopped branch or before placement|
+|Check at every start|A login to each database on the path of a restore|
+|List requirements on the primary, probe hosts separately, and compare in a pure function|Chosen. Swaps, drains, imports, placement and the alert share it|
+
+A host is accepted if it has what the catalog records, or exactly what the old server has. The first permits the return after a
+failover to a wrong host, and the second keeps an old mismatch from blocking patches. `--force` is routine for long transactions, so
+a collation change has its own flag.
+
+- A swap's probe starts an empty server and caches nothing, since a package upgrade changes libc without touching `postgres`.
+- A transaction that the swap waits for can create an extension. The shim counts the commits of DDL that can add a requirement, and the
+  pause lists the catalogs again only if that count has changed. Counting all DDL would put that listing into every pause of a
+  workload with temporary tables.
+- A collation counts as used without an index, so that a plain `CREATE INDEX` adds no requirement.
+
+## Real builds
+
+|Check|Result|
+|---|---|
+|18.1 with ICU 75 to 18.6 with ICU 78|Refused; inserting the 3,000 existing keys adds no row|
+|`swap --all` to a build without pgvector|Refused; the table stays readable|
+|Import from PostgreSQL 15.18|Exit code 3, with the version|
+
+CI replaces `ucol_getVersion` in a copy of the pinned installation. No second libc version was tried.

@@ -1,0 +1,42 @@
+# Pausing scheduled jobs
+
+## Problem
+
+Background workers started with every server. After a restore to a time before a job's deletion, the job ran again: of 5,000
+rows, pg_cron left 0, pg_partman 1,500 and TimescaleDB 288. Stock recovery keeps them, because it pauses before such workers start.
+
+## Options
+
+|Option|Result|
+|---|---|
+|Remove the libraries from `shared_preload_libraries`|Not built. TimescaleDB's tables need theirs, and resuming would need a restart|
+|Each extension's own setting|Not built. The set of extensions is open|
+|Make workers' transactions read-only|Not built. An error ends a worker, and pg_cron's restarts every second|
+|Block a worker at its first write|Not built. It would keep its snapshot and locks for the whole pause|
+|Refuse the commit, and let workers wait between transactions|Chosen|
+
+The invariant is enforced at the commit alone: the switch has a version, which must be enabled and equal to the one at the
+transaction's start. A plain flag would let `off`, a correction and `on` commit the mistake's open transaction. Waiting only keeps
+workers from failing in a loop. It uses the shim's interception of libraries' imports.
+
+## What failed
+
+- A scheduler that waits in mid-run has already chosen its command, and would run it after the user's correction. So a worker that
+  restarts soon exits instead. With a limit of 10 s, TimescaleDB's launcher (60 s) waited while it still owned its message
+  queue, and `CREATE DATABASE` plus `DROP DATABASE` did not return in 20 s. The limit is now 60 s. Shortening workers' restart
+  intervals was rejected, because a worker can use that interval as its schedule.
+- A job's connection is recognized by a mark that its `connect` call leaves in shared memory. The first version parsed the Unix
+  address with rustix, which refuses libpq's padded path, so such a transaction committed. The test of open transactions found it.
+- Pausing every dynamic worker would hang the client that launched one. The launcher is recorded in unused bits of `bgw_flags`.
+
+## Real extensions
+
+Built from their repositories' heads against PostgreSQL 18.6, outside the project. CI uses `tests/extensions/job_worker.c`.
+
+|Check|Result|
+|---|---|
+|Restore before a deletion by pg_cron, pg_partman or TimescaleDB|5,000 rows on `reads` for 8 s and on `writes` for 5 s; the job ran after `on`|
+|Two rounds of `off` and `on` on a running server, with pg_cron and TimescaleDB|No row while paused; `DROP DATABASE` works|
+|A pg_cron job with default settings, across a swap|It continues, since it now uses workers instead of the old port|
+|Connections that used pg_repack's trigger or `time_bucket`, across a swap|They move|
+|`history` of a `DELETE` from compressed chunks|Listed. The statistics count batches, so the statement's own row count is added|
