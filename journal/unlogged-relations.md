@@ -59,3 +59,20 @@ The upload is repeated until it succeeds, and the next start waits for it. A sta
 writes its checkpoint, which voids the snapshot, so an interrupted download loses nothing. A snapshot counts as damaged
 only after three downloads in a row, and a missing object only if a probe object beside it can be read. The branch then
 starts with empty unlogged relations: refusing to start would take its logged data offline too.
+
+## When the rows cannot be kept
+
+**Many relations.** The end of recovery resets each unlogged relation. In a debug build on a loaded machine, a promotion took 2.7 s
+with 10,000 tables of four relations each, and exceeded `PROMOTION_TIMEOUT` with 20,000. The old server had released the log by then,
+and restarted. A longer timeout would only move the limit, and lengthen the outage after every hung replacement. A swap is now
+refused above 10,000 relations, which is 0.7 s at that rate; held requests wait only 1 s for a promotion.
+
+**Interrupted starts.** A start's first WAL record voids the snapshot, and only an error of `start_postgres` appends it again. The rows
+are lost if the host pauses until a failover, or a stopping agent drops the start after `CANCELLED_START_TIMEOUT`. Every start
+without a snapshot now reports what it has emptied.
+
+|Rejected without building|Reason|
+|---|---|
+|Turn the timeout into an error of `start_postgres`|The start can also stall in `prepare_for_clients`, when PostgreSQL accepts connections and the snapshot's deletion is scheduled|
+|Wait for the start without a timeout|A start that hangs would block `swap --force`|
+|Keep the snapshot valid until the first client|It changes the meaning of stored WAL, and background workers write before any client|
