@@ -408,12 +408,15 @@ def check_direct_connection_ends_after_swap_beside_report(context):
     time.sleep(0.5)
     cluster.require_command("swap", "shop", "--timeout", "10s")
     reader = start_thread(try_statement, report, "SELECT count(*) FROM orders")
-    has_answer = wait_until(reader.done, 20)
-    is_direct_open = not direct.closed and not select.select([direct.fileno()], [], [], 0)[0]
+
+    def get_states():
+        return reader.done(), not direct.closed and not select.select([direct.fileno()], [], [], 0)[0]
+
+    # A terminated backend releases its locks before it closes its socket.
+    wait_until(lambda: get_states() == (True, False), 20)
+    states = get_states()
     direct.close()
-    assert_equal(
-        "20 s after the swap, (report answered, direct connection open)", (has_answer, is_direct_open), (True, False)
-    )
+    assert_equal("20 s after the swap, (report answered, direct connection open)", states, (True, False))
     return f"result={reader.result()}"
 
 
