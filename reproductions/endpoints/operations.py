@@ -22,7 +22,7 @@ from reproductions.support.databases import (
     TWO_CONTROLLER_FLAGS,
 )
 from reproductions.support.moves import has_writes_move_begun
-from reproductions.support.nodes import pause_processes, wait_for_new_postmaster
+from reproductions.support.nodes import pause_processes
 from reproductions.support.sessions import Database
 
 
@@ -105,25 +105,27 @@ def check_queued_restore_completes_without_its_command_and_controller(context):
 
 @define_case(timeout_seconds=240)
 def check_swap_completes_without_its_command_and_controller(context):
-    """Trigger: the command and the only controller are killed while the replacement starts. Control: the command."""
+    """Trigger: the command and the only controller are killed during a swap. So is the gateway, which fails the attempt
+    that the agents would otherwise complete.
+
+    Control: only the command is killed.
+    """
     database = Database(context, CREATE_PLAIN_ORDERS, cluster_flags=FAST_STORAGE_FLAGS)
+    run_query(database.writes_uri, "CREATE UNLOGGED TABLE carts AS SELECT 1")
     cluster, blocker = database.cluster, open_blocking_transaction(context, database)
-    compute = cluster.get_compute("shop")
-    old_pid, (agent,) = compute["pid"], set(cluster.list_nodes("compute-agent")) - {compute["node"]}
-    agent_processes = cluster.list_processes(agent)
-    with cluster.start_command("swap", "shop", "--to", agent) as command:
-        postmaster = wait_for_new_postmaster(agent_processes[0], {process.pid for process in agent_processes})
-        # The agents would complete an attempt that has found the replacement ready.
-        with pause_processes([postmaster]):
-            command.kill()
-            if context.should_inject_fault:
-                cluster.kill_node("controller-1")
+    old_pid = cluster.get_compute("shop")["pid"]
+    with cluster.start_command("swap", "shop") as command:
+        has_begun = wait_until(lambda: "swap_progress" in cluster.require_command("branch", "show", "shop"), 60, 0.01)
+        command.kill()
+    require_condition(has_begun, "the swap did not begin")
     if context.should_inject_fault:
-        cluster.start_node("controller-1")
-    run_statement(blocker, "COMMIT")
+        cluster.kill_node("controller-1")
+        cluster.kill_node("gateway-1")
+        cluster.require_command("cluster", "up")
+    blocker.close()
     has_switched = wait_until(lambda: (cluster.get_compute("shop") or {}).get("pid", old_pid) != old_pid, 60)
     assert_true(has_switched, "the old server stays")
-    assert_equal("row count on the open connection", run_statement(blocker, COUNT_ORDERS), [(1,)])
+    assert_equal("unlogged rows", run_query(database.writes_uri, "TABLE carts"), [(1,)])
 
 
 @define_case(timeout_seconds=400)
