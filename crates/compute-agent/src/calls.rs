@@ -176,7 +176,7 @@ pub fn build_routes(agent: &Arc<Agent>) -> Router {
             Ok(agent.get_primary(branch).await?.switch_report.clone())
         })
         .add_handler(|agent, call: PromoteStandby| async move {
-            agent.find_compute(call.compute)?.call_standby(|reply| StandbyRequest::Promote(call, reply)).await
+            agent.find_compute(call.compute)?.call_standby(|reply| StandbyRequest::Promote(call.into(), reply)).await
         })
         .into_routes(&agent.cluster.context.cluster_secret)
         .merge(crate::endpoint_state::build_routes(agent))

@@ -13,7 +13,7 @@ use crate::role::{Assignment, Role, RoleEvent};
 /// The supervisor owns the standby, and serves these in turn.
 pub enum StandbyRequest {
     GetStatus(Lsn, oneshot::Sender<Result<StandbyStatus>>),
-    Promote(PromoteStandby, oneshot::Sender<Result<()>>),
+    Promote(Box<PromoteStandby>, oneshot::Sender<Result<()>>),
 }
 
 /// Dropping it without `confirm_promotion` restarts the server.

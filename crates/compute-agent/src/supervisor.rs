@@ -276,7 +276,7 @@ impl Supervisor<'_> {
                 }
                 (Ok(StandbyRequest::GetStatus(_, reply)), Err(error)) => drop(reply.send(Err(convert_failure(error)))),
                 (Ok(StandbyRequest::Promote(call, reply)), _) => {
-                    let result = self.promote_standby(standby, call).await;
+                    let result = self.promote_standby(standby, *call).await;
                     reply.send(result.as_ref().map(drop).map_err(convert_failure)).ok();
                     return result.ok();
                 }

@@ -8,7 +8,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use branchline_session_protocol::{OpenTransaction, RestartableTransaction, SessionState, Setting};
 
 use super::sys::{self, TransactionStmt};
-use super::{blocking, cursors, libraries, lock_summary, locks, output, settings, statements, type_names};
+use super::{blocking, cursors, libraries, lock_summary, locks, settings, statements, type_names};
 use crate::admission::{admit_moved_transaction, is_admitted, is_read_only_endpoint};
 use crate::errors::{ADMIN_SHUTDOWN, raise_error};
 use crate::postgres::{borrow_text, has_transaction_id};

@@ -92,7 +92,10 @@ async fn run_check(context: &NodeContext, path: &str) -> Result<CheckState> {
     let location = metadata.get_record::<BucketLocationRecord>(&()).await?;
     objects.put(&path.into(), PutPayload::new()).await.map_err(Error::unavailable)?;
     let state = ask_controllers(context, path).await?;
-    while state == CheckState::Verified {
+    if state != CheckState::Verified {
+        return Ok(state);
+    }
+    loop {
         let (current_location, cluster, previous) = tokio::try_join!(
             metadata.get_record::<BucketLocationRecord>(&()),
             metadata.get_required::<ClusterRecord>(&()),
@@ -111,10 +114,9 @@ async fn run_check(context: &NodeContext, path: &str) -> Result<CheckState> {
                 let objects = objects.clone();
                 tokio::spawn(async move { objects.delete(&previous.path.as_str().into()).await });
             }
-            break;
+            return Ok(state);
         }
     }
-    Ok(state)
 }
 
 #[async_trait]
