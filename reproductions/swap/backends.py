@@ -82,3 +82,16 @@ def check_max_pause_includes_wait_for_login_after_switch(context):
     clients.stop_threads()
     assert_equal("errors of the client", clients.failures, [])
     assert_true("exceeds --max-pause" in swap.error.get("message", ""), f"swap: {swap}")
+
+
+@define_case(timeout_seconds=180)
+def check_forced_swap_waits_for_replacement_after_its_timeout(context):
+    """Trigger: `--timeout` expires before the replacement is ready, because each of its logins takes 2 s.
+
+    Control: logins are fast.
+    """
+    cluster = context.start_cluster(*FAST_STORAGE_FLAGS)
+    cluster.create_database("shop", "--set", f"pre_auth_delay={2 * context.should_inject_fault}")
+    swap = cluster.run_command("swap", "shop", "--force", "--timeout", "1ms")
+    assert_equal(f"exit code of {swap}", swap.exit_code, 0)
+    assert_equal("restart_reason", swap.value["swap"]["restart_reason"], None)

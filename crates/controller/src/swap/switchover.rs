@@ -23,6 +23,8 @@ use crate::controller::{Controller, retry_until_timeout};
 
 /// Separates pauses, so that no second contains two.
 const PAUSE_INTERVAL: Duration = Duration::from_secs(1);
+/// A forced swap's timeout is for transactions, and can be too short for the replacement's start and warming.
+const MIN_FORCED_READINESS_TIMEOUT: Duration = Duration::from_secs(60);
 const RETRY_DELAY: Duration = Duration::from_millis(10);
 const RENEWAL_INTERVAL: Duration = Duration::from_millis(400);
 
@@ -67,6 +69,7 @@ impl Switchover<'_> {
         let metadata = &self.controller.metadata;
         let mut has_switched = false;
         let mut deadline = self.deadline;
+        let mut forced_readiness_deadline = Instant::now() + MIN_FORCED_READINESS_TIMEOUT;
         let drain_deadline = self.deadline.min(Instant::now() + self.drain_timeout);
         loop {
             // The switch needs no etcd, so it may have happened during an outage.
@@ -102,16 +105,15 @@ impl Switchover<'_> {
                 continue;
             }
             let unreported_writer_timeout = drain_deadline.saturating_duration_since(Instant::now());
-            // A forced drain rolls back what is open at its timeout, which must not shrink with each abandoned pause.
-            let is_repeated_force = self.is_forced && summary.abandoned_pause_count > 0;
-            let drain_time =
-                if is_repeated_force { self.drain_timeout } else { remaining_time.min(self.drain_timeout) };
+            // A forced drain rolls back what is open at its timeout, which neither warming nor an abandoned pause may shorten.
+            let drain_time = if self.is_forced { self.drain_timeout } else { remaining_time };
             let outcome =
                 self.attempt_switch(record.get_primary(), spec, drain_time, unreported_writer_timeout, deadline).await;
             // A failed replacement has no faulty status, and the next swap would choose its host again.
             let outcome = outcome.inspect_err(|_| self.controller.recent_faults.record_failure(&spec.node))?;
             // Only an attempt that reaches `drain_deadline` ends the transactions of unreachable gateways, and catalog locks.
             let needs_forced_attempt = self.is_forced && !unreported_writer_timeout.is_zero();
+            let is_unready = matches!(outcome, SwitchOutcome::NotReady(_) | SwitchOutcome::EndedLockers(_));
             let (description, retry_delay) = match outcome {
                 SwitchOutcome::Switched { pause, ended_listeners, unstarted_jobs } => {
                     summary.ended_connections.extend(ended_listeners.iter().map(ToString::to_string));
@@ -129,6 +131,7 @@ impl Switchover<'_> {
                     // The replacement could not warm until now. The first extension is the only one.
                     if summary.ended_connections.is_empty() {
                         deadline = deadline.max(Instant::now() + self.drain_timeout);
+                        forced_readiness_deadline = Instant::now() + MIN_FORCED_READINESS_TIMEOUT;
                     }
                     summary.ended_connections.extend(lockers.iter().map(ToString::to_string));
                     (INITIAL_PROGRESS.to_owned(), RETRY_DELAY)
@@ -139,7 +142,8 @@ impl Switchover<'_> {
                     (description, PAUSE_INTERVAL)
                 }
             };
-            if Instant::now() + retry_delay > deadline && !needs_forced_attempt {
+            let may_become_ready = self.is_forced && is_unready && Instant::now() < forced_readiness_deadline;
+            if Instant::now() + retry_delay > deadline && !needs_forced_attempt && !may_become_ready {
                 return Err(Error::refused(format!("the swap timed out, and the old server stays: {description}")));
             }
             *progress.lock() = description;
