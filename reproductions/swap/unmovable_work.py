@@ -14,6 +14,7 @@ from reproductions.harness import (
 )
 from reproductions.support.databases import FAST_STORAGE_FLAGS
 from reproductions.support.extensions import compile_job_worker
+from reproductions.support.sessions import find_spare_backend
 
 INSERT_STEP = "INSERT INTO steps DEFAULT VALUES"
 
@@ -138,3 +139,67 @@ def check_drain_lists_what_its_swaps_end(context):
     assert_listed(summary, "ended_connections", "pooled", *["migration"] * context.should_inject_fault)
     assert_listed(summary, "ended_processes", "exporter")
     assert_listed(summary, "rolled_back_transactions", *["writer"] * context.should_inject_fault)
+
+
+@define_case(timeout_seconds=120)
+def check_swap_waits_for_write_in_transaction_that_takes_advisory_lock(context):
+    """Trigger: the lock and the write are in one transaction. Control: they are in two."""
+    cluster, uri = start_shop(context)
+    connection, statements = context.open_connection(uri), ["SELECT pg_advisory_lock(1)", INSERT_STEP]
+    for statement in ["BEGIN", *statements, "COMMIT"] if context.should_inject_fault else statements:
+        run_statement(connection, statement)
+    swap = cluster.run_command("swap", "shop", "--timeout", "6s")
+    assert_equal(f"second step after {swap}", try_statement(connection, INSERT_STEP), "INSERT 0 1")
+
+
+@define_case(timeout_seconds=120)
+def check_swap_waits_for_two_phase_writer_with_advisory_lock(context):
+    """Trigger: the writer commits with PREPARE TRANSACTION. Control: with COMMIT."""
+    cluster, uri = start_shop(context, "max_prepared_transactions=10")
+    endings = ["PREPARE TRANSACTION 'step'", "COMMIT PREPARED 'step'"] if context.should_inject_fault else ["COMMIT"]
+    statements = ["SELECT pg_advisory_lock(1)", "BEGIN", INSERT_STEP, *endings]
+    clients = context.start_clients(
+        uri, [lambda connection: [run_statement(connection, text) for text in statements]], 0.1
+    )
+    swap = cluster.run_command("swap", "shop", "--timeout", "10s")
+    assert_equal(f"exit code with summary={swap.value.get('swap')}", swap.exit_code, REFUSED_EXIT_CODE)
+    assert_equal("errors of the writer", clients.failures, [])
+
+
+@define_case(timeout_seconds=150)
+def check_swap_lists_connection_whose_role_is_revoked_during_drain(context):
+    """Trigger: SET ROLE and its REVOKE follow the preparation of the backend. Control: they precede the swap."""
+    cluster, uri = start_shop(context)
+    run_query(uri, "CREATE ROLE manager; CREATE ROLE clerk LOGIN PASSWORD 'secret' IN ROLE manager")
+    connection, writer = context.open_connection(uri, user="clerk", password="secret"), context.open_connection(uri)
+    agents = [cluster.list_processes(name)[0] for name in cluster.list_nodes("compute-agent")]
+    old_pid = cluster.get_compute("shop")["pid"]
+
+    def revoke_role():
+        run_statement(connection, "SET ROLE manager")
+        run_query(uri, "REVOKE manager FROM clerk")
+
+    if not context.should_inject_fault:
+        revoke_role()
+    run_statement(writer, f"BEGIN; {INSERT_STEP}")
+    swap = start_thread(cluster.require_command, "swap", "shop")
+    if context.should_inject_fault:
+        require_condition(wait_until(lambda: find_spare_backend(agents, old_pid, "clerk"), 60), "no spare backend")
+        revoke_role()
+    run_statement(writer, "COMMIT")
+    ended, result = swap.result()["swap"]["ended_connections"], try_statement(connection, "SELECT 1")
+    assert_true(result == [(1,)] or ended, f"{result=} {ended=}")
+
+
+@define_case(timeout_seconds=180)
+def check_longest_wait_includes_new_connections(context):
+    """Trigger: each request has a new connection. Control: the connections are persistent."""
+    cluster, uri = start_shop(context)
+
+    def insert_step(connection):
+        return run_query(uri, INSERT_STEP) if context.should_inject_fault else run_statement(connection, INSERT_STEP)
+
+    context.start_clients(uri, [insert_step] * 2, 0.001)
+    for _ in range(8):
+        summary = cluster.require_command("swap", "shop")["swap"]
+        assert_true(summary["longest_wait_micros"] > 0, f"{summary=}")

@@ -194,7 +194,7 @@ pub enum StateChange {
     BranchDeparture,
     /// In a restoration, it makes the backend warm its caches before it answers.
     CacheProfile(Arc<[u8]>),
-    /// Only in a report. The session has committed a write, and has had a [`BlockingReason`] before and after it.
+    /// Only in a report. The session has committed or prepared a write, and has a [`BlockingReason`].
     UnmovableWrite,
 }
 

@@ -91,6 +91,9 @@ extern "C" fn handle_transaction_event(event: sys::XactEvent, _: *mut c_void) {
             if event == sys::XACT_EVENT_COMMIT {
                 ensure_committed(Lsn(read_global!(XactLastCommitEnd)));
             }
+            if event == sys::XACT_EVENT_PREPARE {
+                crate::session_state::record_finished_write();
+            }
             finish_transaction(event == sys::XACT_EVENT_COMMIT);
         }
         _ => {}
@@ -105,7 +108,7 @@ pub fn finish_transaction(is_committed: bool) {
     pipeline::finish_transaction();
     if is_committed && has_written {
         late_cancellation::defer_cancellation();
-        crate::session_state::record_committed_write();
+        crate::session_state::record_finished_write();
     }
     crate::dependency_changes::finish_transaction();
     admission::finish_transaction();

@@ -15,15 +15,18 @@ static PERMANENT_REASON: OnceLock<BlockingReason> = OnceLock::new();
 static HAS_CHANGED_OBJECTS: AtomicBool = AtomicBool::new(false);
 static HAS_TEMPORARY_OBJECTS: AtomicBool = AtomicBool::new(false);
 static HAS_CREATED_SLOT: AtomicBool = AtomicBool::new(false);
-static HAS_COMMITTED_WRITE: AtomicBool = AtomicBool::new(false);
+static HAS_FINISHED_WRITE: AtomicBool = AtomicBool::new(false);
 
-pub fn record_committed_write() {
-    HAS_COMMITTED_WRITE.store(true, Relaxed);
+pub fn record_finished_write() {
+    HAS_FINISHED_WRITE.store(true, Relaxed);
 }
 
-/// `is_unmovable` tells whether the session has had a blocking reason since the last call.
-pub fn take_write(is_unmovable: bool) -> Option<StateChange> {
-    (HAS_COMMITTED_WRITE.swap(false, Relaxed) && is_unmovable).then_some(StateChange::UnmovableWrite)
+/// `previous_reason` is the `reason` of the last call.
+pub fn take_write(previous_reason: Option<&BlockingReason>, reason: Option<&BlockingReason>) -> Option<StateChange> {
+    // Creating the first temporary object is a write itself, and shows no work in progress.
+    let is_unmovable =
+        reason.is_some_and(|reason| previous_reason.is_some() || *reason != BlockingReason::TemporaryObjects);
+    (HAS_FINISHED_WRITE.swap(false, Relaxed) && is_unmovable).then_some(StateChange::UnmovableWrite)
 }
 
 pub fn install_callback() {

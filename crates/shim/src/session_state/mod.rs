@@ -31,7 +31,7 @@ use branchline_session_protocol::{
 };
 use branchline_types::BranchId;
 
-pub use self::blocking::record_committed_write;
+pub use self::blocking::record_finished_write;
 pub use self::channels::{finish_notifications, has_queued_notifications};
 pub use self::cursors::has_shared_snapshot;
 pub use self::hash_table::HashTable;
@@ -132,7 +132,7 @@ fn collect_changes(status: &[u8]) -> Vec<StateChange> {
     }
     if status == b"I" {
         let reason = blocking::find_reason();
-        parts.extend(blocking::take_write(reason.is_some() && reported_state.blocking_reason.is_some()));
+        parts.extend(blocking::take_write(reported_state.blocking_reason.as_ref(), reason.as_ref()));
         parts.push(StateChange::BlockingReason(reason));
         parts.extend(warming::read_profile());
         transaction::record_complete_report();
