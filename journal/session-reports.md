@@ -57,6 +57,11 @@ The backend now keeps the result of its last scan. An equal number of locks does
 a lock and take another. So it is also discarded at a `RELEASE` or `ROLLBACK TO` that affects a lock, and an advisory lock is looked up by
 its key. `random_transactions_keep_locks_of_stock_across_swap` compares the moved locks with those of stock PostgreSQL.
 
+The first version also tracked the entries that failed requests leave, and tested whether one had become held. It missed that such an
+entry can disappear: after a lock timeout, `SELECT pg_relation_size('busy'), pg_advisory_lock(1)` removed one entry and added another,
+and a swap then dropped the new lock silently. A scan that finds an unheld entry is now never reused, so such a transaction pays
+for a scan in each report. The cases are `advisory_lock_survives_after_lock_timeout` and `table_lock_moves_after_lock_timeout`.
+
 In one run each of `statement_latency_is_independent_of_lock_count`, 10,000 locks made `SELECT 1` 42 times slower on 204a753, and
 1.0 to 1.2 times with the summary.
 

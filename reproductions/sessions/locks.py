@@ -3,7 +3,7 @@
 import random
 import time
 
-from reproductions.harness import assert_equal, assert_true, define_case, run_query
+from reproductions.harness import assert_equal, assert_true, define_case, require_equal, run_query, run_statement, try_statement
 from reproductions.sessions.random_sessions import SEEDS
 from reproductions.support.databases import FAST_STORAGE_FLAGS
 from reproductions.support.sessions import Database
@@ -84,3 +84,32 @@ def check_random_transactions_keep_locks_of_stock_across_swap(context):
             query = f"{LIST_LOCKS}; ROLLBACK TO step; RELEASE step; " * savepoint_count + f"{LIST_LOCKS}; COMMIT"
             actual, expected = (client.run_query(query) for client in clients)
             assert_equal(f"locks at each savepoint with {seed=} after {requests=}", actual, expected)
+
+
+def assert_lock_survives_after_lock_timeout(context, locking_expression, expected_lock):
+    """One statement removes the entry of a failed lock request, and takes a lock with locking_expression."""
+    database = Database(context, "CREATE TABLE items (); CREATE TABLE busy ()", cluster_flags=FAST_STORAGE_FLAGS)
+    locker, reader = context.open_connection(database.writes_uri), context.open_connection(database.reads_uri)
+    run_statement(locker, "BEGIN; LOCK busy")
+    run_statement(reader, "SET lock_timeout = '50ms'")
+    run_statement(reader, "BEGIN; SAVEPOINT attempt")
+    require_equal("SQLSTATE", try_statement(reader, "TABLE busy").sqlstate, "55P03")
+    run_statement(reader, "ROLLBACK TO attempt")
+    run_statement(locker, "ROLLBACK")
+    run_statement(reader, f"SELECT pg_relation_size('busy'), {locking_expression}")
+    swap = database.swap_server("--timeout", "8s")
+    query = """SELECT coalesce(relation::regclass::text, locktype) FROM pg_locks
+        WHERE pid = pg_backend_pid() AND (relation >= 16384 OR locktype = 'advisory')"""
+    assert_equal(f"locks after {swap=}", try_statement(reader, query), [(expected_lock,)])
+
+
+@define_case(timeout_seconds=90)
+def check_table_lock_moves_after_lock_timeout(context):
+    """Trigger: a swap after a table lock has replaced the entry of a failed lock request. Control: no swap."""
+    assert_lock_survives_after_lock_timeout(context, "(SELECT count(*) FROM items)", "items")
+
+
+@define_case(timeout_seconds=90)
+def check_advisory_lock_survives_after_lock_timeout(context):
+    """Trigger: a swap after an advisory lock has replaced the entry of a failed lock request. Control: no swap."""
+    assert_lock_survives_after_lock_timeout(context, "pg_advisory_lock(1)", "advisory")

@@ -2,7 +2,8 @@
 //! grow with their number.
 //!
 //! Between two reports of one transaction, a lock on a relation ends or changes its owner only at a command that discards
-//! the summary. So with the same number of entries, the transaction still has the same locks.
+//! the summary. So with the same number of entries, the transaction still has the same locks, provided that every entry was
+//! held: any later request can reuse or remove the entry of a failed one.
 
 use std::cell::RefCell;
 use std::collections::HashMap;
@@ -25,9 +26,8 @@ enum LockSummary {
     Advisory(LockKey),
     Relations {
         transaction: Option<NonZeroU32>,
-        entry_count: usize,
-        /// The entries of failed requests, which a later request reuses.
-        unheld_locks: Vec<LockKey>,
+        /// `None` if an entry is not held, so that the summary is never reused.
+        entry_count: Option<usize>,
         /// The most savepoints that precede a lock.
         max_savepoint_count: u32,
         /// `None` if a lock has a stronger mode.
@@ -42,10 +42,9 @@ impl LockSummary {
             (entry.cast::<[u32; 4]>().read(), LOCALLOCKTAG::mode.read_value(entry))
         };
         let levels: HashMap<_, _> = list_transaction_owners().into_iter().zip(0..).collect();
-        let (mut locks, mut unheld_locks, mut has_stronger_lock) = (Vec::new(), Vec::new(), false);
+        let (mut locks, mut has_stronger_lock) = (Vec::new(), false);
         for entry in LOCAL_LOCKS.list_entries() {
             if !is_held(entry) {
-                unheld_locks.push(read_key(entry));
                 continue;
             }
             let Some((lock, mode)) = read_lock(entry) else { return Self::Advisory(read_key(entry)) };
@@ -56,22 +55,19 @@ impl LockSummary {
         }
         Self::Relations {
             transaction: get_local_transaction_id(),
-            entry_count: LOCAL_LOCKS.count_entries(),
-            unheld_locks,
+            entry_count: (LOCAL_LOCKS.count_entries() == locks.len()).then_some(locks.len()),
             max_savepoint_count: locks.iter().map(|(_, savepoint_count)| *savepoint_count).max().unwrap_or(0),
             share_locks: (!has_stronger_lock).then(|| locks.into()),
         }
     }
 
     fn is_current(&self) -> bool {
-        // SAFETY: the function copies the tag.
-        let is_held = |(tag, mode): &LockKey| unsafe { sys::LockHeldByMe(tag.as_ptr().cast(), *mode, false) };
         match self {
-            Self::Advisory(key) => is_held(key),
-            Self::Relations { transaction, entry_count, unheld_locks, .. } => {
+            // SAFETY: the function copies the tag.
+            Self::Advisory((tag, mode)) => unsafe { sys::LockHeldByMe(tag.as_ptr().cast(), *mode, false) },
+            Self::Relations { transaction, entry_count, .. } => {
                 transaction.is_some()
-                    && (*transaction, *entry_count) == (get_local_transaction_id(), LOCAL_LOCKS.count_entries())
-                    && !unheld_locks.iter().any(is_held)
+                    && (*transaction, *entry_count) == (get_local_transaction_id(), Some(LOCAL_LOCKS.count_entries()))
             }
         }
     }
