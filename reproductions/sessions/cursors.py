@@ -96,6 +96,11 @@ CURSOR_SCRIPTS = {
             ["SELECT 'alice' % 'alicia'", "FETCH report", "SET timezone = 'Asia/Tokyo'", "FETCH report"],
             ["CLOSE report", "DECLARE report CURSOR FOR SELECT 2", "FETCH report"],
             [
+                encode_close("report", b"P") + encode_statement("SELECT 1") + SYNC,
+                "DECLARE report CURSOR FOR SELECT 2",
+                "FETCH report",
+            ],
+            [
                 "SAVEPOINT step",
                 "DECLARE report CURSOR FOR SELECT 2",
                 "FETCH report",

@@ -71,7 +71,8 @@ def check_reports_and_dump_span_swaps_beside_routine_work(context):
     client = open_wire_client(context, database.reads_uri)
     expected = [client.exchange_messages(encode_statement(query.format(1)) + SYNC) for query in queries]
     # Without a swap, the dump's lock would block `TRUNCATE staging`.
-    dump_arguments = ("--restrict-key=test", "--exclude-table=staging*", database.reads_uri)
+    exclusion_flags = () if context.should_inject_fault else ("--exclude-table=staging*",)
+    dump_arguments = ("--restrict-key=test", *exclusion_flags, database.reads_uri)
     expected_dump = require_program("pg_dump", *dump_arguments)
 
     # The dump blocks in the first table's rows until its output is read.
