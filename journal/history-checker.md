@@ -446,3 +446,9 @@ Without faults (seed 436), 23 connections through gateways ended, all of the cli
 Two small fixes followed: a moved transaction's `set_config`, and a panic of an exiting backend, which the test suite found and the
 checker does not look for. A test build of 338c6d2 then ran for 4 minutes on 32 cores, with seed 901, 52 faults, 14 swaps and
 221,137 acknowledged updates of hot rows. It had no violation.
+
+## A kill that was not recorded
+
+A round that pauses or kills a standby can also kill the primary's host, but it was recorded as one that must spare all
+connections. The check passed only because that kill usually came within 15 s of the previous fault. On an overloaded machine it
+came after 16.6 s. The kill is now a disruption of its own, and the standby's fault before it must still spare every connection.

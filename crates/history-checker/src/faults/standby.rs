@@ -8,7 +8,7 @@ use super::actions::Action;
 use super::network::RuleEditor;
 use super::{FaultKind, Injector};
 use crate::clients::direct::Server;
-use crate::history::ClientError;
+use crate::history::{ClientError, Event};
 
 /// An element of `standbys` in `database show`. Only one that is ready has a `pid`.
 #[derive(Deserialize)]
@@ -54,7 +54,13 @@ impl Injector<'_> {
         if self.random.random_bool(0.5) {
             self.apply_repairs(std::mem::take(&mut repairs)).await?;
         }
-        repairs.extend(self.apply_action(Action::Kill, &[self.find_node(&server.node)?]).await?);
-        self.hold_fault(kind, repairs).await
+        let lose_primary = async {
+            repairs.extend(self.apply_action(Action::Kill, &[self.find_node(&server.node)?]).await?);
+            self.hold_fault(kind, repairs).await
+        };
+        // This part ends connections, also if the standby's fault must spare them.
+        let (interval, result) = clients.recorder.measure_interval(lose_primary).await;
+        clients.recorder.record_event(Event::Disruption(interval));
+        result
     }
 }
