@@ -36,3 +36,13 @@ page server that starts while all controllers are down keeps its data in its jou
 **Tests.** `log_servers_with_copy_at_the_buckets_address_lose_no_commit`, `copy_at_the_buckets_address_loses_no_commit_while_backups_fail`,
 `log_servers_with_copy_of_the_bucket_lose_no_commit`, `controller_and_page_server_store_nothing_in_copy_of_the_bucket`
 and `stopped_cluster_moves_to_copy_of_its_bucket`.
+
+**Still open.** A controller that reaches the copy verifies a log server on it, if the other controllers are silent for 1 s
+(`controller_on_a_copy_of_the_bucket_verifies_no_log_server`). None of these was built:
+
+|Option|Objection|
+|---|---|
+|A longer wait for the other controllers|Elapsed time still decides|
+|A majority of the registered controllers|After `metadata restore` on new machines, the old controllers never answer, and nothing is uploaded until they are removed|
+|Also require the object that the previous verified node wrote|It leaves the first node after the copy, and one lost object could stop all uploads|
+|Keep asking silent controllers, and recycle no journal until all have agreed|The next to try. A restarted server must then not drop what etcd calls archived|

@@ -1,5 +1,6 @@
 """Nodes refuse an old etcd, another cluster's bucket, and the name of a running node."""
 
+import collections
 import itertools
 import json
 import re
@@ -55,6 +56,7 @@ from reproductions.support.disasters import (
 )
 from reproductions.support.nodes import (
     crash_nodes,
+    pause_processes,
     replace_configuration,
     restart_nodes,
     start_extra_node,
@@ -949,3 +951,49 @@ def check_replaced_host_that_boots_first_does_not_lock_out_its_replacement(conte
         (cluster.get_data_directory("compute-agent-1") / "replaced").unlink()
         cluster.start_node("compute-agent-1")
         assert_equal("rows on the old host", wait_for_query(uri, COUNT_ORDERS, 60), [(2000,)])
+
+
+@define_case(timeout_seconds=400)
+def check_controller_on_a_copy_of_the_bucket_verifies_no_log_server(context):
+    """The log servers start while controller-1 pauses for a few seconds.
+
+    Trigger: they and controller-2 reach a copy at the bucket's address. Control: they reach the bucket.
+    """
+    cluster, uri = start_database(context, cluster_flags=("--controllers", 2), settings=FAST_ARCHIVING)
+    # One log server suffices if it is an epoch's last replica, which archives first. That order is not fixed.
+    misdirected_nodes = ["controller-2", *cluster.list_nodes("log-server")]
+    other_uri = cluster.create_database("other")
+    stop_cluster_and_serve_copy(context, cluster)
+    proxy = RoutingProxy(FIRST_PROXY_PORT, cluster.nodes["object-store-1"]["control_port"])
+    proxy.start_serving(context)
+    configuration = replace_configuration(cluster, f"127.0.0.1:{proxy.target_port}", f"127.0.0.1:{proxy.port}")
+    cluster.configuration_path.write_text(configuration)
+    for role in ("etcd", "object-store", "controller", "log-server", "page-server", "gateway"):
+        for name in sorted(set(cluster.list_nodes(role)) - set(misdirected_nodes)):
+            cluster.start_node(name)
+    if context.should_inject_fault:
+        cluster.configuration_path.write_text(re.sub(r'key_id = ".*"', f'key_id = "{COPY_KEY_ID}"', configuration))
+    cluster.start_node(misdirected_nodes[0])
+    with pause_processes(cluster.list_processes("controller-1")):
+        for name in misdirected_nodes[1:]:
+            cluster.start_node(name)
+        time.sleep(3)
+    cluster.configuration_path.write_text(configuration)
+    for name in cluster.list_nodes("compute-agent"):
+        cluster.start_node(name)
+    require_equal("rows after the restart", wait_for_query(uri, COUNT_ORDERS, 60), [(1000,)])
+    require_equal("result on the other database", wait_for_query(other_uri, "SELECT 1", 60), [(1,)])
+    run_query(uri, INSERT_ORDERS)
+    run_query(other_uri, FILL_JOURNAL_SEGMENTS)
+    log_servers = [cluster.nodes[name] for name in cluster.list_nodes("log-server")]
+    is_recycled = wait_until(lambda: max(map(get_journal_bytes, log_servers)) <= JOURNAL_SEGMENT_BYTES, 60)
+    faults = {name: node["faults"] for name, node in cluster.get_registered_nodes().items() if node["faults"]}
+    kill_nodes_together(cluster, cluster.list_nodes(*SERVICE_ROLES))
+    cluster.require_command("cluster", "up")
+    bucket, copy = cluster.get_data_directory("object-store-1") / "objects", cluster.directory / "copy"
+    paths = [path.relative_to(copy) for pattern in ("**/wal/*", "*/metadata/*") for path in copy.glob(pattern)]
+    only_in_copy = collections.Counter(path.parent.name for path in paths if not (bucket / path).exists())
+    detail = f"{is_recycled=} {faults=} {only_in_copy=}"
+    assert_equal(f"rows with the correct address, after {detail}", wait_for_query(uri, COUNT_ORDERS, 45), [(2000,)])
+    assert_equal(f"WAL objects that only the copy has, after {detail}", only_in_copy["wal"], 0)
+    return detail

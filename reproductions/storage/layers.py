@@ -25,12 +25,16 @@ from reproductions.harness import (
     send_signal,
     start_thread,
     try_query,
+    try_statement,
     wait_until,
 )
+from reproductions.storage.outages import WRITE_WAL
 from reproductions.support.databases import (
     COUNT_ORDERS,
+    CREATE_PLAIN_ORDERS,
     FAST_ARCHIVING,
     FAST_STORAGE_FLAGS,
+    INSERT_ORDERS,
     create_orders,
     insert_orders,
     retry_query,
@@ -572,3 +576,64 @@ def check_layer_that_fails_xid_target_is_rebuilt(context):
         time.sleep(2)
     assert_true(restore.exit_code == 0, f"last restore after 40 s of retries: {restore}")
     assert_equal("rows", try_query(cluster.get_uri("shop/restored"), "SELECT count(*) FROM orders"), [(2501,)])
+
+
+@define_case(timeout_seconds=300)
+def check_lost_layer_fails_no_read_of_an_unchanged_table(context):
+    """A layer has only changes of `orders` and `items`. Its WAL is gone, as after the retention.
+
+    Trigger: that layer is lost. Control: only the WAL is gone.
+    """
+    cluster = context.start_cluster("--page-servers", 1, *FAST_STORAGE_FLAGS)
+    uri, bucket = cluster.create_database("shop"), Bucket(cluster)
+    run_query(uri, "CREATE EXTENSION pg_buffercache", CREATE_PLAIN_ORDERS)
+    create_table_in_own_layer(cluster, uri, "invoices")
+    run_query(uri, "CREATE TABLE items (id int)", "CREATE TABLE events (note text)")
+    cluster.require_command("gc", "shop")
+    earlier_layers = bucket.list_layers()
+    run_query(uri, "INSERT INTO orders VALUES (1)", "INSERT INTO items VALUES (1)")
+    cluster.require_command("gc", "shop")
+    lost_layers = {key: size for key, size in bucket.list_layers().items() if key not in earlier_layers}
+    listing = bucket.send_request("GET", parameters={"list-type": "2", "prefix": "databases/"}).decode()
+    connection, count_invoices = context.open_connection(uri), "SELECT count(*) FROM invoices"
+    for _ in range(1400):  # It evicts `invoices` from the cache, and makes ingest copy its state.
+        run_statement(connection, "INSERT INTO events SELECT repeat('x', 1000) FROM generate_series(1, 100)")
+    run_statement(connection, f"SET max_parallel_workers_per_gather = 0; EXPLAIN {count_invoices}")
+    cluster.require_command("gc", "shop")
+    cluster.kill_node("page-server-1")
+    for key in re.findall(r"<Key>([^<]*/wal/[^<]*)</Key>", listing) + list(lost_layers) * context.should_inject_fault:
+        bucket.send_request("DELETE", key)
+    cluster.start_node("page-server-1")
+    wait_until(lambda: try_statement(connection, count_invoices) == [(100000,)], 20, 1)
+    new_session = try_query(uri, "SELECT count(*) FROM events")
+    assert_equal(
+        f"invoices, with lost_bytes={sum(lost_layers.values())} {new_session=}",
+        try_statement(connection, count_invoices),
+        [(100000,)],
+    )
+    assert_equal("rows in a new session", new_session, [(140000,)])
+
+
+@define_case(timeout_seconds=300)
+def check_old_lost_layer_stops_no_ingest_after_few_large_transactions(context):
+    """Trigger: a layer with only changes of an earlier and a later table is lost. Control: it is intact."""
+    cluster = context.start_cluster("--page-servers", 1, *FAST_STORAGE_FLAGS)
+    uri, bucket = cluster.create_database("shop"), Bucket(cluster)
+    run_query(uri, "CREATE EXTENSION pg_buffercache", CREATE_PLAIN_ORDERS)
+    _, expected = create_table_in_own_layer(cluster, uri, "invoices")
+    run_query(uri, "CREATE TABLE items (id int)")
+    cluster.require_command("gc", "shop")
+    earlier_layers = bucket.list_layers()
+    run_query(uri, INSERT_ORDERS, "INSERT INTO items VALUES (1)")
+    cluster.require_command("gc", "shop")
+    lost_keys = bucket.list_layers().keys() - earlier_layers.keys()
+    for _ in range(10):  # Ingest copies its state after 64 MB of WAL.
+        run_query(uri, WRITE_WAL)
+    cluster.require_command("gc", "shop")
+    cluster.kill_node("page-server-1")
+    for key in lost_keys if context.should_inject_fault else []:
+        bucket.send_request("DELETE", key)
+    cluster.start_node("page-server-1")
+    results = []
+    wait_until(lambda: results.append(read_cold_checksum(uri, "invoices")) or results[-1] == expected, 60)
+    assert_equal(f"failed reads of a table without a page in the {len(lost_keys)} lost layers", results[:-1][:1], [])
