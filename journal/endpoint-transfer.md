@@ -57,6 +57,10 @@ would make them advance each other, so a column matches only if none of its sequ
 sequence that a trigger or the application calls, so the move names each used sequence that matches nothing.
 `random_migrations_repeat_no_id` checks the matches against the IDs that a client received.
 
+A deleted branch of `writes` was skipped if each later branch had a matching sequence. One that was created after the move had
+never received the position, so a restore into the deleted branch issued ID 133 after 1,100. Only a shared OID now proves that a
+later branch received it. Otherwise the deleted branch is read through a temporary branch, and a purged one needs `--force`.
+
 ## Subscriptions
 
 A publisher discards what any branch has confirmed. A move first kept a subscription running if the two branches looked equal.

@@ -810,3 +810,27 @@ def check_setval_keeps_its_session_semantics(context):
     ):
         result = try_statement(connection, f"SELECT {query}")
         assert_equal(query, result.sqlstate if isinstance(result, QueryFailure) else result[0][0], expected)
+
+
+@define_case(timeout_seconds=150)
+def check_ids_continue_after_restore_of_deleted_production_branch(context):
+    """A migration is undone and repeated, and then the first attempt is restored.
+
+    Trigger: the branch of the first attempt was deleted, and its name reused. Control: it exists.
+    """
+    shop = Shop(context, *FAST_STORAGE_FLAGS)
+    cluster = shop.cluster
+    cluster.require_command("restore", "shop", "--at=now", "--name=first", "--route=reads,writes")
+    early_time = get_target_time()
+    shop.run_writes(CREATE_ORDERS)
+    shop.insert_orders(100)
+    target_time = get_target_time()
+    last_id = shop.insert_orders(1000)
+    cluster.require_command("restore", "shop", "--at", early_time, "--name=second", "--route=reads,writes")
+    shop.run_writes(CREATE_ORDERS)
+    if context.should_inject_fault:
+        cluster.require_command("branch", "delete", "shop/first")
+        cluster.require_command("branch", "create", "shop/first")
+    cluster.require_command("restore", "shop", "--at", target_time, "--route=reads,writes")
+    next_id = shop.insert_orders(1)
+    assert_true(next_id > last_id, f"{next_id=} {last_id=}")

@@ -39,6 +39,19 @@ pub async fn build_creation(
     options: &CreateBranch,
     owner: Option<String>,
 ) -> Result<(Transaction, BranchId)> {
+    let parent = options.parent.as_deref().unwrap_or(WRITES_BRANCH);
+    let source = Box::pin(sources::resolve_source(controller, database, parent, options.target));
+    build_creation_from_source(controller, database, options, owner, source).await
+}
+
+/// Like [`build_creation`], but `source` replaces the parent and the target of `options`.
+pub async fn build_creation_from_source(
+    controller: &Controller,
+    database: &DatabaseRecord,
+    options: &CreateBranch,
+    owner: Option<String>,
+    source: impl Future<Output = Result<ResolvedSource>>,
+) -> Result<(Transaction, BranchId)> {
     if options.ttl_seconds.is_some_and(|ttl| !(1..=MAX_TTL_SECONDS).contains(&ttl)) {
         return Err(Error::invalid_input(format!("ttl_seconds must be between 1 and {MAX_TTL_SECONDS}")));
     }
@@ -51,15 +64,7 @@ pub async fn build_creation(
     }
     options.cache_bytes.map(crate::databases::validate_cache_bytes).transpose()?;
     let id = BranchId::new(database.id, rand::random());
-    let (reservation, source) = tokio::join!(
-        reserve_name(controller, database, &options.name, id),
-        sources::resolve_source(
-            controller,
-            database,
-            options.parent.as_deref().unwrap_or(WRITES_BRANCH),
-            options.target
-        )
-    );
+    let (reservation, source) = tokio::join!(reserve_name(controller, database, &options.name, id), source);
     let mut transaction = reservation?;
     let ResolvedSource { branch: source, ancestry, target, writes } = source?;
     if let Some(writes) = &writes {

@@ -159,7 +159,7 @@ async fn route_to_branch(
 }
 
 /// Returns the transaction that creates a branch and assigns its server.
-pub async fn build_started_branch(
+async fn build_started_branch(
     controller: &Controller,
     database: &DatabaseRecord,
     creation: &CreateBranch,

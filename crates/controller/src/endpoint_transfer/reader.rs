@@ -1,8 +1,10 @@
 //! Queries a branch whose server may be stopped, dead or hung, through a temporary branch with a server of its own.
 
+use std::future::ready;
 use std::pin::pin;
 use std::time::Duration;
 
+use branchline_metadata::Versioned;
 use branchline_metadata::records::{BranchRecord, DatabaseRecord};
 use branchline_rpc::Call;
 use branchline_types::{BranchId, Error, Lsn, Result};
@@ -10,7 +12,8 @@ use tokio::time::timeout;
 
 use crate::api::{CreateBranch, Target};
 use crate::controller::Controller;
-use crate::{branches, computes, names, restore};
+use crate::sources::ResolvedSource;
+use crate::{branches, computes, names, targets};
 
 /// Bounds the start of a server together with one call.
 const SERVER_TIMEOUT: Duration = Duration::from_secs(60);
@@ -99,18 +102,28 @@ impl BranchReader<'_> {
         result
     }
 
+    /// A deleted branch is readable for as long as its history exists.
+    pub async fn load_record(&self) -> Result<Versioned<BranchRecord>> {
+        let record = self.controller.metadata.get_record::<BranchRecord>(&self.branch).await?;
+        let build_error = || Error::not_found(format!("branch {} was deleted", self.branch));
+        record.filter(|record| !record.has_lost_history()).ok_or_else(build_error)
+    }
+
     async fn create_copy(&self, target: Target) -> Result<BranchId> {
-        let source: BranchRecord = names::get_live_branch(self.controller, self.branch).await?.value;
+        let Self { controller, database, .. } = *self;
         let creation = CreateBranch {
             name: format!("temporary-{:016x}", rand::random::<u64>()),
-            parent: Some(source.name),
-            target,
             ttl_seconds: Some(COPY_TTL.as_secs()),
             ..Default::default()
         };
         loop {
-            let (transaction, copy) = restore::build_started_branch(self.controller, self.database, &creation).await?;
-            if self.controller.metadata.commit_transaction(transaction).await?.is_some() {
+            let branch = self.load_record().await?;
+            let ancestry = targets::resolve_target(controller, database, &branch, target).await?;
+            let source = ready(Ok(ResolvedSource { branch: branch.clone(), ancestry, target, writes: None }));
+            let (transaction, copy) =
+                branches::build_creation_from_source(controller, database, &creation, None, source).await?;
+            let assignment = computes::build_restore_assignment(controller, copy, branch.value)?;
+            if controller.metadata.commit_transaction(transaction.put_record(&assignment)).await?.is_some() {
                 return Ok(copy);
             }
         }

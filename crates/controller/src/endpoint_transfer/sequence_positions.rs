@@ -139,6 +139,10 @@ impl<'a> SourcePositions<'a> {
         self.first_unshared_oid.is_some_and(|first_oid| oid.wrapping_sub(first_oid) >= MAX_UNSHARED_OID_COUNT)
     }
 
+    pub fn is_shared_sequence(&self, (database, oid): (u32, u32)) -> bool {
+        self.is_shared_oid(database) && self.is_shared_oid(oid)
+    }
+
     /// Returns the target's databases that have sequences and correspond to one of the source: by its shared OID, its `name`
     /// or a former name.
     pub fn list_database_counterparts(&self, oid: u32, name: Option<&CatalogText>) -> BTreeSet<u32> {
@@ -164,7 +168,7 @@ impl<'a> SourcePositions<'a> {
         let databases = self.list_database_counterparts(database, database_name);
         let hashes = former_names.map(|entry| entry.2).chain(hashes);
         let names: Vec<_> = hashes.flat_map(|hash| databases.iter().map(move |database| (*database, hash))).collect();
-        let is_shared = self.is_shared_oid(database) && self.is_shared_oid(oid);
+        let is_shared = self.is_shared_sequence((database, oid));
         let keys: BTreeSet<_> = (names.iter())
             .filter_map(|name| Some((name.0, *self.target.sequences_by_name.get(name)?)))
             .chain(Some((database, oid)).filter(|key| is_shared && self.target.sequences.contains_key(key)))

@@ -3,7 +3,7 @@
 //! A branch's mark is the furthest of its head's position and of the positions that the sequence has lost, which the shim
 //! logs. A step that fails leaves an error, and the other steps still run, so that a forced move carries over all it can.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::time::Duration;
 
 use branchline_log::MAX_CLOCK_SKEW;
@@ -92,8 +92,8 @@ pub struct SequenceTransfer<'a> {
     target: BranchId,
     is_forced: bool,
     marks: SourcePositions<'a>,
-    /// The target has a sequence that the head of one of the sources so far lacks.
-    has_missing_sequence: bool,
+    /// The target has a sequence that one of the sources so far has not had ever since their fork.
+    has_unshared_sequence: bool,
     /// Whether the latest source that has a sequence has that very one, logged. Only then is a lower position a new cycle.
     is_identical: HashMap<SequenceKey, bool>,
     /// Why some sequence may issue a value again.
@@ -110,7 +110,7 @@ impl<'a> SequenceTransfer<'a> {
             target,
             is_forced,
             marks,
-            has_missing_sequence: false,
+            has_unshared_sequence: false,
             is_identical: HashMap::new(),
             first_error: sequences.lock_error.clone(),
         }
@@ -166,8 +166,9 @@ impl<'a> SequenceTransfer<'a> {
     ) -> Result<()> {
         let target = positions.target;
         let matches: Vec<_> = positions.iterate_matches(head).collect();
-        let present_sequences: HashMap<_, _> = matches.iter().map(|(key, _, sequence)| (*key, sequence)).collect();
-        self.has_missing_sequence |= target.iterate_sequences().any(|(key, _)| !present_sequences.contains_key(&key));
+        let source_keys = matches.iter().map(|(_, database, sequence)| (*database, sequence.oid));
+        let shared_keys: HashSet<_> = source_keys.filter(|key| positions.is_shared_sequence(*key)).collect();
+        self.has_unshared_sequence |= target.iterate_sequences().any(|(key, _)| !shared_keys.contains(&key));
         for (key, database, sequence) in &matches {
             let get_definition =
                 |sequence: &Sequence| (sequence.min_value, sequence.max_value, sequence.increment, sequence.is_cyclic);
@@ -208,10 +209,8 @@ impl<'a> SequenceTransfer<'a> {
         positions: &mut SourcePositions<'_>,
     ) -> Result<()> {
         let controller = self.controller;
-        let (source_record, target_record) = tokio::try_join!(
-            names::get_live_branch(controller, source.branch),
-            names::get_live_branch(controller, self.target)
-        )?;
+        let (source_record, target_record) =
+            tokio::try_join!(source.load_record(), names::get_live_branch(controller, self.target))?;
         let shared_end = history::find_shared_end(&source_record, Lsn::MAX, &target_record)?;
         let request = ListSequenceRewinds { branch: source.branch, shared_end };
         let rewinds = history::call_first_shard(controller, self.database.id, &request).await?;
@@ -271,10 +270,11 @@ impl<'a> SequenceTransfer<'a> {
 
     async fn add_earlier_source(&mut self, branch: BranchId) -> Result<()> {
         match names::get_live_branch(self.controller, branch).await {
-            // Each later branch has received the positions of the sequences that it has.
-            Err(error) if error.kind == ErrorKind::NotFound && !self.has_missing_sequence => return Ok(()),
-            result => result?,
-        };
+            Err(error) if error.kind != ErrorKind::NotFound => return Err(error),
+            // Each later branch has received the positions of the sequences that it had when the endpoint moved to it.
+            Err(_) if !self.has_unshared_sequence => return Ok(()),
+            _ => {}
+        }
         let head =
             read_write_state(&BranchReader { controller: self.controller, database: self.database, branch }).await?;
         self.add_source(branch, head.sequences, head.is_temporary, None).await;
