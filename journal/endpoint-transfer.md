@@ -57,6 +57,11 @@ would make them advance each other, so a column matches only if none of its sequ
 sequence that a trigger or the application calls, so the move names each used sequence that matches nothing.
 `random_migrations_repeat_no_id` checks the matches against the IDs that a client received.
 
+A fork between `CREATE SEQUENCE ... OWNED BY` and `SET DEFAULT` has both sequences on one column, and only the unused one advanced.
+Letting all of a column's sequences advance each other would exhaust a replacement that issues negative IDs. So a sequence that the
+target's default lacks advances that default's sequences only if the source's default uses it, or it has moved since the fork. A
+default that calls a function shows no sequence, so the move then names each used sequence that is in no default.
+
 A deleted branch of `writes` was skipped if each later branch had a matching sequence. One that was created after the move had
 never received the position, so a restore into the deleted branch issued ID 133 after 1,100. Only a shared OID now proves that a
 later branch received it. Otherwise the deleted branch is read through a temporary branch, and a purged one needs `--force`.

@@ -80,8 +80,8 @@ pub async fn describe_diverged_commits(
 fn format_unmatched_sequences(diverged: &DivergedCommits) -> String {
     let Some(count) = diverged.unmatched_sequence_count else { return String::new() };
     let mut text = format!(
-        "\nUsed sequences without a counterpart on the new branch: {count}. If another sequence issues the same IDs there, \
-         advance it with setval."
+        "\nUsed sequences that may lack a counterpart on the new branch: {count}. If another sequence issues the same IDs \
+         there, advance it with setval."
     );
     for UnmatchedSequence { database, name, oid, last_value } in &diverged.unmatched_sequences {
         let name = name.clone().unwrap_or_else(|| format!("dropped sequence with OID {oid}"));

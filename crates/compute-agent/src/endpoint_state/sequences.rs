@@ -32,17 +32,6 @@ const LOCK_POLL_INTERVAL: Duration = Duration::from_millis(100);
 const LOCK_CONDITION: &str = "oid IN (SELECT relation FROM pg_locks
     WHERE locktype = 'relation' AND database = (SELECT oid FROM pg_database WHERE datname = current_database())
         AND mode IN ('ShareLock', 'ShareRowExclusiveLock', 'ExclusiveLock', 'AccessExclusiveLock'))";
-/// Hashes the columns that own the sequence `seqrelid`, or use it in their defaults. `OFFSET 0` keeps each step an index
-/// look-up, because a join could take quadratic time with outdated statistics.
-const COLUMN_HASHES_QUERY: &str = "
-    SELECT hashtextextended(format('%s.%I', attrelid::regclass, attname), 0)
-    FROM (
-        SELECT refobjid, refobjsubid FROM pg_depend
-        WHERE classid = 'pg_class'::regclass AND objid = seqrelid AND (refclassid = classid) IS TRUE
-        UNION
-        SELECT adrelid, adnum FROM pg_depend, LATERAL (SELECT adrelid, adnum FROM pg_attrdef WHERE oid = objid OFFSET 0)
-        WHERE refclassid = 'pg_class'::regclass AND refobjid = seqrelid AND (classid = 'pg_attrdef'::regclass) IS TRUE
-    ), LATERAL (SELECT attrelid, attname FROM pg_attribute WHERE attrelid = refobjid AND attnum = refobjsubid OFFSET 0)";
 /// Clients of the branch can take values meanwhile, so each row reads the position again just before it changes it.
 const ADVANCE_STATEMENT: &str = "
     SELECT count(setval(oid, advance.last_value, advance.is_called))
@@ -52,13 +41,30 @@ const ADVANCE_STATEMENT: &str = "
         WHEN is_ascending THEN (actual.last_value, actual.is_called) < (advance.last_value, advance.is_called)
         ELSE (advance.last_value, actual.is_called) < (actual.last_value, advance.is_called) END";
 
+/// Hashes the columns that use the sequence `seqrelid` in their defaults, or own it by a dependency that meets
+/// `ownership_condition`. `OFFSET 0` keeps each step an index look-up, because a join could take quadratic time with
+/// outdated statistics.
+fn build_column_hashes_query(ownership_condition: &str) -> String {
+    format!(
+        "SELECT hashtextextended(format('%s.%I', attrelid::regclass, attname), 0)
+        FROM (
+            SELECT refobjid, refobjsubid FROM pg_depend
+            WHERE classid = 'pg_class'::regclass AND objid = seqrelid AND (refclassid = classid AND {ownership_condition}) IS TRUE
+            UNION
+            SELECT adrelid, adnum FROM pg_depend, LATERAL (SELECT adrelid, adnum FROM pg_attrdef WHERE oid = objid OFFSET 0)
+            WHERE refclassid = 'pg_class'::regclass AND refobjid = seqrelid AND (classid = 'pg_attrdef'::regclass) IS TRUE
+        ), LATERAL (SELECT attrelid, attname FROM pg_attribute WHERE attrelid = refobjid AND attnum = refobjsubid OFFSET 0)"
+    )
+}
+
 fn build_sequences_query(mode: SequenceReadMode) -> String {
     let persistences = if mode == SequenceReadMode::UnloggedOnly { "'u'" } else { "'u', 'p'" };
     let lock_condition = if mode == SequenceReadMode::SkipLocked { LOCK_CONDITION } else { "false" };
+    let [columns_query, default_columns_query] = ["true", "deptype = 'i'"].map(build_column_hashes_query);
     format!(
         "WITH definitions AS MATERIALIZED (
             SELECT oid::int8, oid::regclass::text AS name, hashtextextended(oid::regclass::text, 0) AS name_hash,
-                ARRAY({COLUMN_HASHES_QUERY}) AS column_hashes, seqstart AS start_value,
+                ARRAY({columns_query}) AS column_hashes, ARRAY({default_columns_query}) AS default_column_hashes, seqstart AS start_value,
                 seqincrement AS increment, seqmin AS min_value, seqmax AS max_value, seqcycle AS is_cyclic,
                 relpersistence = 'u' AS is_unlogged, {lock_condition} AS is_locked
             FROM pg_sequence JOIN pg_class ON oid = seqrelid WHERE relpersistence IN ({persistences}))

@@ -135,7 +135,7 @@ pub struct DivergedCommits {
     /// The subscriptions that are disabled on the new branch, as `DATABASE.NAME`.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub disabled_subscriptions: Vec<String>,
-    /// The first 1,000 sequences that the branch has used, and that have no counterpart on the new branch.
+    /// The first 1,000 sequences that the branch has used, and that may lack a counterpart on the new branch.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub unmatched_sequences: Vec<UnmatchedSequence>,
     /// The number of all such sequences, if there are any.

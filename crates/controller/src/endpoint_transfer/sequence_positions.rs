@@ -1,6 +1,6 @@
 //! Matches the sequences of other branches with those of a move's target, and decides where each continues.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 
 use branchline_metadata::records::UnmatchedSequence;
 use branchline_rpc::calls::endpoint_state::{DatabaseSequences, Sequence, SequenceAdvance};
@@ -72,6 +72,11 @@ impl TargetSequences {
 
     pub fn get_position(&self, key: SequenceKey) -> Option<Position> {
         self.sequences.get(&key).map(|sequence| (sequence.last_value, sequence.is_called))
+    }
+
+    fn is_behind(&self, key: SequenceKey, position: Position) -> bool {
+        let sequence = self.get_sequence(key);
+        get_progress(sequence, (sequence.last_value, sequence.is_called)) < get_progress(sequence, position)
     }
 
     pub fn describe_sequence(&self, (database, oid): SequenceKey) -> String {
@@ -158,11 +163,17 @@ impl<'a> SourcePositions<'a> {
 
     /// A sequence of the source corresponds to the one with its shared OID, to those with any name that it has had since
     /// the fork, and to those of any column that it has had. `hashes` are further names and columns.
+    ///
+    /// If the sequence itself belongs to that column on the target, then it corresponds to the column's other sequences only
+    /// if it has replaced them: the target's default uses only those, and either the source's default uses this one
+    /// (`default_hashes`), or its `position` is ahead of the target's.
     fn list_counterparts(
         &self,
         (database, database_name): (u32, Option<&CatalogText>),
         oid: u32,
         hashes: impl IntoIterator<Item = i64>,
+        default_hashes: &[i64],
+        position: Position,
     ) -> BTreeSet<SequenceKey> {
         let former_names = self.former_names.sequences.range((database, oid, i64::MIN)..=(database, oid, i64::MAX));
         let databases = self.list_database_counterparts(database, database_name);
@@ -173,14 +184,32 @@ impl<'a> SourcePositions<'a> {
             .filter_map(|name| Some((name.0, *self.target.sequences_by_name.get(name)?)))
             .chain(Some((database, oid)).filter(|key| is_shared && self.target.sequences.contains_key(key)))
             .collect();
-        // The sequences of a column that has several must not advance each other.
-        let columns = names.iter().filter_map(|name| self.target.sequences_by_column.get(name));
-        let changed_columns = columns.filter(|column_keys| !column_keys.iter().any(|key| keys.contains(key)));
-        changed_columns.flatten().chain(&keys).copied().collect()
+        let mut counterparts = keys.clone();
+        for column @ (_, hash) in &names {
+            let Some(column_keys) = self.target.sequences_by_column.get(column) else { continue };
+            let is_default = |key: &SequenceKey| self.target.get_sequence(*key).default_column_hashes.contains(hash);
+            let is_replacement = |key: &SequenceKey| {
+                !is_default(key) && (default_hashes.contains(hash) || self.target.is_behind(*key, position))
+            };
+            let own_keys: Vec<_> = column_keys.iter().filter(|key| keys.contains(key)).collect();
+            if own_keys.is_empty() {
+                counterparts.extend(column_keys);
+            } else if own_keys.into_iter().all(is_replacement) {
+                counterparts.extend(column_keys.iter().copied().filter(is_default));
+            }
+        }
+        counterparts
     }
 
     fn list_current_counterparts(&self, database: &DatabaseSequences, sequence: &Sequence) -> BTreeSet<SequenceKey> {
-        self.list_counterparts((database.oid, Some(&database.name)), sequence.oid, iterate_hashes(sequence))
+        let (database, position) = ((database.oid, Some(&database.name)), (sequence.last_value, sequence.is_called));
+        self.list_counterparts(
+            database,
+            sequence.oid,
+            iterate_hashes(sequence),
+            &sequence.default_column_hashes,
+            position,
+        )
     }
 
     /// Yields each of the source's `databases`' sequences with each of its counterparts.
@@ -203,11 +232,12 @@ impl<'a> SourcePositions<'a> {
             let source_key @ (database, oid) = (rewind.database_oid, rewind.sequence_oid);
             let current_hashes = sequences.get(&source_key).copied().into_iter().flat_map(iterate_hashes);
             let database_name = head.iter().find(|other| other.oid == database).map(|other| &other.name);
-            let keys = self.list_counterparts((database, database_name), oid, current_hashes.chain([rewind.name_hash]));
+            let (hashes, position) = (current_hashes.chain([rewind.name_hash]), (rewind.last_value, rewind.is_called));
+            let keys = self.list_counterparts((database, database_name), oid, hashes, &[], position);
             for &key in &keys {
                 // A `CYCLE` sequence can have gone on from a kept position to a lower one.
                 if !(is_position_kept && self.target.get_sequence(key).is_cyclic) {
-                    self.add_position(key, (rewind.last_value, rewind.is_called));
+                    self.add_position(key, position);
                 }
             }
             if keys.is_empty() && rewind.is_called {
@@ -216,17 +246,37 @@ impl<'a> SourcePositions<'a> {
         }
     }
 
+    /// Returns the target's databases with a column whose default uses a sequence there, but none at the source's `head`.
+    fn list_databases_with_removed_default(&self, head: &[DatabaseSequences]) -> HashSet<u32> {
+        let mut source_columns = HashSet::new();
+        for database in head {
+            for oid in self.list_database_counterparts(database.oid, Some(&database.name)) {
+                let hashes = database.sequences.iter().flat_map(|sequence| &sequence.default_column_hashes);
+                source_columns.extend(hashes.map(|hash| (oid, *hash)));
+            }
+        }
+        let sequences = self.target.iterate_sequences().filter(|((database, _), sequence)| {
+            sequence.default_column_hashes.iter().any(|hash| !source_columns.contains(&(*database, *hash)))
+        });
+        sequences.map(|((database, _), _)| database).collect()
+    }
+
     /// Returns the source's used sequences that have no counterpart: those of its `head`, and then the dropped ones.
+    ///
+    /// A function or a trigger can fill a column whose default has lost its sequence. Each sequence of that database
+    /// that no default uses can then have an unknown counterpart, so it is returned too.
     pub fn list_unmatched_sequences(&self, head: &[DatabaseSequences]) -> Vec<UnmatchedSequence> {
         let mut rewinds = self.unmatched_rewinds.clone();
         let mut unmatched = Vec::new();
+        let changed_databases = self.list_databases_with_removed_default(head);
         for (database, sequence @ &Sequence { oid, .. }) in iterate_source_sequences(head) {
             let is_used = sequence.is_called || sequence.last_value != sequence.start_value;
             let lost_values =
                 rewinds.remove(&(database.oid, oid)).into_iter().flatten().map(|rewind| rewind.last_value);
             let values = lost_values.chain(is_used.then_some(sequence.last_value));
             if let Some(last_value) = values.max_by_key(|value| get_progress(sequence, (*value, true)))
-                && self.list_current_counterparts(database, sequence).is_empty()
+                && (self.list_current_counterparts(database, sequence).iter())
+                    .all(|key| sequence.default_column_hashes.is_empty() && changed_databases.contains(&key.0))
             {
                 let (database, name) = (database.name.to_string(), Some(sequence.name.to_string()));
                 unmatched.push(UnmatchedSequence { database, name, oid, last_value });
@@ -313,7 +363,8 @@ mod tests {
         for (hashes, expected_oids) in
             [([1, 10], vec![1]), ([4, 10], vec![1, 2]), ([1, 30], vec![1, 3]), ([4, 40], vec![])]
         {
-            let keys = SourcePositions::new(&target).list_counterparts((5, Some(&"".into())), 9, hashes);
+            let keys =
+                SourcePositions::new(&target).list_counterparts((5, Some(&"".into())), 9, hashes, &[], (1, true));
             assert_eq!(Vec::from_iter(keys.iter().map(|key| key.1)), expected_oids, "hashes={hashes:?}");
         }
     }
@@ -342,7 +393,8 @@ mod tests {
         ] {
             let source =
                 SourcePositions { first_unshared_oid: Some(first_unshared_oid), ..SourcePositions::new(&target) };
-            let keys = source.list_counterparts((database.0, Some(&database.1.into())), 20_000, [name_hash]);
+            let keys =
+                source.list_counterparts((database.0, Some(&database.1.into())), 20_000, [name_hash], &[], (1, true));
             assert_eq!(!keys.is_empty(), is_match, "{first_unshared_oid} {database:?} {name_hash}");
         }
     }

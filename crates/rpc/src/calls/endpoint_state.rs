@@ -149,6 +149,8 @@ pub struct Sequence {
     pub name_hash: i64,
     /// The same hash of `SCHEMA.TABLE.COLUMN`, for each column that owns the sequence or uses it in its default.
     pub column_hashes: Vec<i64>,
+    /// Those of `column_hashes` whose default or identity uses the sequence.
+    pub default_column_hashes: Vec<i64>,
     pub last_value: i64,
     /// `last_value` was issued. Otherwise it is the next value.
     pub is_called: bool,
