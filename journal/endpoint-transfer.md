@@ -78,6 +78,9 @@ A publisher discards what any branch has confirmed. A move first kept a subscrip
 
 A move now disables all of them, and names them. That costs one `ALTER SUBSCRIPTION ... ENABLE` after a move that lost nothing.
 
+The forced move away from lost WAL runs no server, and left them enabled: one resumed with 1 of 51 rows. The endpoint's record now
+keeps that step as `must_disable_subscriptions`, and no server replicates externally until the leader has run it.
+
 ## Roles with one name
 
 Roles without a shared OID or origin first corresponded by name, unless the source was known to have dropped the target's. That

@@ -914,3 +914,39 @@ def check_restore_ignores_local_versions_of_discarded_wal(context):
     time.sleep(1)
     actual = {"restored branch": restored_balances, "main after a crash": try_query(uri, BALANCE_QUERY)}
     assert_equal("balances", actual, dict.fromkeys(actual, expected))
+
+
+@define_case(timeout_seconds=240)
+def check_forced_move_from_lost_branch_disables_subscription(context):
+    """Trigger: only the bucket is left, and writes is forced from a branch that forks from lost WAL.
+
+    Control: nothing is lost before the forced move.
+    """
+    cluster = context.start_cluster(*CLUSTER_FLAGS)
+    uri, creation = cluster.create_database("shop"), "CREATE TABLE prices (id int PRIMARY KEY)"
+    publisher = StockServer(context, 1).create_data_directory().start_server(wal_level="logical")
+    run_query(publisher.uri, creation, "CREATE PUBLICATION prices FOR TABLE prices")
+    subscription = f"CREATE SUBSCRIPTION feed CONNECTION '{publisher.uri}' PUBLICATION prices WITH (copy_data = false)"
+    run_query(uri, creation, subscription)
+    upload_all_data(cluster)
+
+    def replicate_price(price_id):
+        run_query(publisher.uri, f"INSERT INTO prices VALUES ({price_id})")
+        return wait_until(lambda: (price_id,) in run_query(uri, "TABLE prices"), 60)
+
+    require_condition(replicate_price(1), "price 1 did not arrive")
+    run_query(uri, "CREATE TABLE flushed ()")
+    cluster.require_command("restore", "shop/main", "--at=now", "--name=restored", "--route=writes")
+    if context.should_inject_fault:
+        restore_from_bucket(cluster)
+        require_condition(recover_branch(cluster, "shop/main").exit_code != 0, "no WAL was lost")
+    cluster.require_command("endpoint", "set", "shop", "writes", "--branch=main", "--force")
+    if context.should_inject_fault:
+        cluster.require_command("branch", "delete", "shop/restored")
+        require_condition(recover_branch(cluster, "shop/main").exit_code == 0, "main did not recover")
+    is_disabled = wait_until(lambda: try_query(uri, "SELECT subenabled FROM pg_subscription") == [(False,)], 60)
+    assert_true(is_disabled, "the subscription feed is still enabled")
+    enabling = "ALTER SUBSCRIPTION feed ENABLE"
+    refresh = "ALTER SUBSCRIPTION feed REFRESH PUBLICATION"
+    can_connect = wait_until(lambda: not isinstance(try_query(uri, enabling, refresh), QueryFailure), 60)
+    assert_true(can_connect and replicate_price(2), "the subscription feed does not resume")

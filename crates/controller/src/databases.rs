@@ -166,6 +166,7 @@ impl PendingDatabase {
             read_only_branches: Vec::new(),
             last_move_version: 0,
             commit_deadline: None,
+            must_disable_subscriptions: false,
             transfer: None,
         };
         Ok(Transaction::new()

@@ -198,6 +198,7 @@ async fn leave_lost_branch(
             transaction = writes_history::build_period_end(controller, period);
             endpoint.read_only_branches.retain(|branch| *branch != target.id);
             endpoint.read_only_branches.push(source.id);
+            endpoint.must_disable_subscriptions = true;
         }
         // If the WAL returns, only servers that have read the new route may run.
         let mut transaction = transaction
@@ -211,10 +212,13 @@ async fn leave_lost_branch(
         if !endpoint.is_read_only {
             transaction = scheduled_jobs::add_pause(controller, transaction, source.id).await?;
         }
-        let warning = format!(
+        let mut warning = format!(
             "branch {} forks from WAL that {} has lost, so its logins and sequences were not carried over",
             source.name, target.name
         );
+        if endpoint.must_disable_subscriptions {
+            warning += &format!("; every subscription of {} is disabled when its server starts", target.name);
+        }
         let branch = source.value.name;
         let diverged = DivergedCommits { warning: Some(warning), branch, ..Default::default() };
         Ok((transaction, Some(diverged)))
@@ -378,6 +382,7 @@ pub async fn complete_route_change(controller: &Controller, endpoint: &Versioned
     let clear_unfenced = |current: &mut EndpointRecord| {
         if current.version == endpoint.version {
             current.unfenced_branches.clear();
+            current.must_disable_subscriptions &= current.commit_deadline.is_none();
         }
         Ok(())
     };

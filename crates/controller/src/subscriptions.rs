@@ -6,8 +6,8 @@
 
 use std::time::Duration;
 
-use branchline_metadata::Versioned;
 use branchline_metadata::records::EndpointRecord;
+use branchline_metadata::{Transaction, Versioned};
 use branchline_rpc::calls::subscriptions::{DisableSubscriptions, ListDisabledSubscriptions};
 use branchline_types::{BranchId, Result};
 
@@ -24,6 +24,17 @@ pub async fn disable_subscriptions(controller: &Controller, endpoint: &Versioned
     let preconditions = Preconditions::default().require_unchanged(endpoint);
     let call = preconditions.wrap_call(DisableSubscriptions { branch: endpoint.branch });
     call_started_server(controller, endpoint.branch, &call, CALL_TIMEOUT).await
+}
+
+/// Completes a move that has set `must_disable_subscriptions`. It must be repeated if `endpoint` has changed.
+pub async fn disable_deferred_subscriptions(
+    controller: &Controller,
+    endpoint: &Versioned<EndpointRecord>,
+) -> Result<()> {
+    disable_subscriptions(controller, endpoint).await?;
+    let completed = EndpointRecord { must_disable_subscriptions: false, ..endpoint.value.clone() };
+    let transaction = Transaction::new().require_unchanged(endpoint).put_record(&completed);
+    controller.metadata.commit_transaction(transaction).await.map(drop)
 }
 
 pub async fn list_disabled_names(controller: &Controller, branch: BranchId) -> Result<Vec<String>> {

@@ -135,9 +135,21 @@ impl ComputeReconciler {
         }
     }
 
+    fn disable_deferred_subscriptions(&self, endpoint: Arc<Versioned<EndpointRecord>>) {
+        let statuses = self.controller.compute_statuses.list_records(&endpoint.branch);
+        if statuses.iter().any(|status| matches!(status.state, ComputeState::Running { .. })) {
+            let key = (endpoint.branch.get_database(), endpoint.name.clone());
+            self.route_changes.start_step(key, |controller| async move {
+                crate::subscriptions::disable_deferred_subscriptions(&controller, &endpoint).await
+            });
+        }
+    }
+
     fn complete_route_changes(&self) {
         for endpoint in self.controller.endpoints.list_records(&()) {
-            if !endpoint.unfenced_branches.is_empty()
+            if endpoint.must_disable_subscriptions && endpoint.unfenced_branches.is_empty() {
+                self.disable_deferred_subscriptions(endpoint);
+            } else if !endpoint.unfenced_branches.is_empty()
                 && !crate::operations::has_pending_route_change(&self.controller, endpoint.branch.get_database())
             {
                 let key = (endpoint.branch.get_database(), endpoint.name.clone());

@@ -201,6 +201,7 @@ impl Setup {
             read_only_branches: Vec::new(),
             last_move_version: 0,
             commit_deadline: None,
+            must_disable_subscriptions: false,
             transfer: None,
         };
         let now = branchline_types::Timestamp::now();

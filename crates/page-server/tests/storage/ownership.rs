@@ -186,6 +186,7 @@ fn replica_forgets_its_wal_when_the_owner_takes_a_new_generation() {
         read_only_branches: Vec::new(),
         last_move_version: 0,
         commit_deadline: None,
+        must_disable_subscriptions: false,
         transfer: None,
     });
     let mut writer = ImageWriter::start_root(&storage);
