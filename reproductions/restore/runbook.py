@@ -2,6 +2,7 @@
 
 import csv
 import os
+import random
 import re
 import subprocess
 from pathlib import Path
@@ -243,3 +244,45 @@ def check_ending_a_repairs_null_value(context):
     repair_batches(shop, "UPDATE")
     rows = shop.run_writes("SELECT id, total FROM orders WHERE total IS DISTINCT FROM 10")
     assert_equal("(id, total) after ending A", rows, [(5000, None if context.should_inject_fault else 7)])
+
+
+@define_case(timeout_seconds=150)
+def check_ending_a_keeps_values_under_output_settings(context):
+    """Trigger: the database sets DateStyle and extra_float_digits. Control: it sets only the time zone."""
+    shop = Shop(context, *FAST_STORAGE_FLAGS)
+    settings = ["timezone = 'Asia/Shanghai'"]
+    settings += ["DateStyle = 'SQL, DMY'", "extra_float_digits = 0"] * context.should_inject_fault
+    shop.run_writes(
+        *(f"ALTER DATABASE sales SET {setting}" for setting in settings),
+        "CREATE TABLE orders (id int PRIMARY KEY, total int, weight real, rate float8, created_at timestamptz)",
+        "INSERT INTO orders VALUES (1, 10, 1234567, 1 / 3::float8, now())",
+    )
+    query = ("SET extra_float_digits = 1", "SELECT total, weight, rate, extract(epoch FROM created_at) FROM orders")
+    expected_rows = shop.run_writes(*query)
+    reasons = repair_transaction(shop, commit_mistake(context, shop, "UPDATE orders SET total = 0"))
+    assert_equal(f"rows with {reasons=}", shop.run_writes(*query), expected_rows)
+
+
+@define_case(timeout_seconds=240)
+def check_ending_a_completes_beside_two_row_transactions(context):
+    """Trigger: each application transaction updates two orders, in the order of their IDs. Control: one order."""
+    shop, row_count, statement_count = Shop(context, *FAST_STORAGE_FLAGS), 30_000, 1 + context.should_inject_fault
+    shop.run_writes(
+        "CREATE TABLE orders (id int PRIMARY KEY, total int, update_count int DEFAULT 0)",
+        f"INSERT INTO orders SELECT id, id FROM generate_series(1, {row_count}) id",
+    )
+
+    def update_orders(connection):
+        with connection.transaction():
+            for order_id in sorted(random.sample(range(1, row_count + 1), statement_count)):
+                connection.execute(f"UPDATE orders SET update_count = update_count + 1 WHERE id = {order_id}")
+
+    xid = commit_mistake(context, shop, "UPDATE orders SET total = 0")
+    clients = context.start_clients(shop.writes_uri, [update_orders] * 8, think_seconds=0.1)
+    reasons = repair_transaction(shop, xid)
+    clients.stop_threads()
+    damaged = {f"orders({row[0]})" for row in shop.run_writes("SELECT id FROM orders WHERE total <> id")}
+    assert_equal("damaged or listed, but not both", damaged ^ set(reasons), set())
+    expected_count = statement_count * len(clients.completion_times)
+    assert_equal("updates", shop.run_writes("SELECT sum(update_count) FROM orders"), [(expected_count,)])
+    return f"listed={len(reasons)} failures={clients.failures[:2]}"
