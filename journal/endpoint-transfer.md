@@ -93,7 +93,8 @@ the OID counter (3042).
 |A name never matches. A move is refused if that takes a name from a role which the source may never have had|Chosen|
 
 The copy itself always takes such roles for different ones, so a wrong guess can withhold a privilege, and cannot grant one. The
-refusal is a separate, read-only call before it. Independently created roles no longer correspond.
+refusal is a separate, read-only call before it. Independently created roles no longer correspond. Both passes of a move make that call:
+with only the first, a role that was created during the move silently lost its privileges.
 
 ## Later changes of roles
 

@@ -37,7 +37,7 @@ from reproductions.support.databases import (
     FAST_STORAGE_FLAGS,
     TWO_CONTROLLER_FLAGS,
 )
-from reproductions.support.moves import assert_writes_moves, start_blocked_move
+from reproductions.support.moves import assert_writes_moves, has_writes_move_begun, start_blocked_move
 from reproductions.support.nodes import pause_processes
 from reproductions.support.replication import import_database
 from reproductions.support.sessions import Database
@@ -798,3 +798,25 @@ def check_reused_role_name_with_equal_oid_gets_no_privileges(context):
     move_endpoints(cluster, "second")
     move_endpoints(cluster, "later", "alex")
     assert_equal("roles that read salaries", list_table_readers(writes_uri, ["alex"]), [])
+
+
+@define_case(timeout_seconds=150)
+def check_role_that_becomes_ambiguous_during_move_is_refused(context):
+    """Trigger: production's CREATE ROLE commits while the move is pending. Control: before the move."""
+    shop = Shop(context, *FAST_STORAGE_FLAGS)
+    shop.run_writes(CREATE_ORDERS)
+    shop.cluster.require_command("branch", "create", "shop/other")
+    creation = "CREATE ROLE app LOGIN; GRANT SELECT ON orders TO app"
+    run_query(shop.get_branch_uri("other"), creation)
+    connection = context.open_connection(shop.writes_uri)
+    run_statement(connection, "BEGIN; " * context.should_inject_fault + creation)
+    move = start_thread(shop.move_writes, "other", "--timeout=60s")
+    wait_until(lambda: move.done() or has_writes_move_begun(shop.cluster, "other"), 60)
+    run_statement(connection, "COMMIT")
+    result = move.result()
+    assert_true(result.exit_code == REFUSED_EXIT_CODE and "ambiguous" in str(result.error), f"{result}")
+    query = "SELECT has_table_privilege('app', 'orders', 'SELECT')"
+    assert_equal("privilege on the target", run_query(shop.get_branch_uri("other"), query), [(True,)])
+    assert_equal(
+        "ID inserted through writes", shop.run_writes("INSERT INTO orders VALUES (101) RETURNING id"), [(101,)]
+    )

@@ -12,7 +12,7 @@ use branchline_metadata::records::{
     TransferReport,
 };
 use branchline_rpc::calls::endpoint_state::{DropLogicalSlots, WriteState};
-use branchline_types::{BranchId, Error, Result, ResultExt};
+use branchline_types::{BranchId, Error, ErrorKind, Result, ResultExt};
 use futures::future::try_join_all;
 
 use super::logins::{check_role_matches, transfer_logins};
@@ -40,6 +40,22 @@ fn check_prepared_transactions(state: &WriteState) -> Result<()> {
     Err(Error::refused(format!(
         "moving the endpoint would strand {description}; commit them or roll them back first, or pass --force"
     )))
+}
+
+/// Refuses a move that needs `--force`. Both passes call it, because `state` can change between them.
+async fn check_source_state(
+    source: &BranchReader<'_>,
+    state: &WriteState,
+    transfer: &PendingTransfer,
+    target: BranchId,
+) -> Result<()> {
+    if !transfer.is_forced {
+        check_prepared_transactions(state)?;
+        if transfer.copies_logins {
+            check_role_matches(source, target, &state.logins).await?;
+        }
+    }
+    Ok(())
 }
 
 /// Refuses a move away from `source` that would strand prepared transactions.
@@ -81,12 +97,7 @@ pub async fn prepare_transfer(
     let preparation = async {
         transfer.searched_lsn = Some(controller.log.get_head(transfer.source).await.add_context(|| FORCE_HINT)?.lsn);
         let state = read_write_state(&reader).await.add_context(|| FORCE_HINT)?;
-        if !transfer.is_forced {
-            check_prepared_transactions(&state)?;
-            if transfer.copies_logins {
-                check_role_matches(&reader, target, &state.logins).await?;
-            }
-        }
+        check_source_state(&reader, &state, transfer, target).await?;
         carry_over_history(&reader, state, endpoint, transfer.is_forced, target, preconditions)
             .await
             .add_context(|| FORCE_HINT)
@@ -194,9 +205,10 @@ pub async fn complete_transfer(
         let (state, target_sequences) =
             tokio::join!(read_write_state(&reader), read_target_sequences(controller, target));
         let state = state?;
-        if let Err(error) = check_prepared_transactions(&state)
-            && !transfer.is_forced
-        {
+        if let Err(error) = check_source_state(&reader, &state, transfer, target).await {
+            if error.kind != ErrorKind::Refused {
+                return Err(error);
+            }
             return Ok(Some(Transfer::Reverted(match has_timed_out {
                 true => {
                     error.report_change("transactions that outlasted --timeout may have failed with SQLSTATE 40001")
