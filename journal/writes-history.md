@@ -37,6 +37,12 @@ and the same time always selects the same branch.
 |Accept an LSN that exactly one of them has|Rejected. `pg_current_wal_insert_lsn()` can be beyond the current log's end, and would select an old branch|
 |An LSN means the current branch, and is refused if an earlier one has other WAL there|Chosen|
 
+A branch that was deleted with a lost log made each search fail after 62 s, with advice to recover it. Skipping it could select the wrong
+transaction, so the read of an earlier branch has a timeout, after which the refusal names the current branch.
+
+Only commits make an XID ambiguous. Refusing each XID that the current branch has not committed would also catch one that it has
+rolled back, but would reject every unambiguous XID of an earlier branch.
+
 ## Data of earlier releases
 
 They stored the previous branches in the order of their last departure, and later also the time at which each of those moves began. A

@@ -950,3 +950,27 @@ def check_forced_move_from_lost_branch_disables_subscription(context):
     refresh = "ALTER SUBSCRIPTION feed REFRESH PUBLICATION"
     can_connect = wait_until(lambda: not isinstance(try_query(uri, enabling, refresh), QueryFailure), 60)
     assert_true(can_connect and replicate_price(2), "the subscription feed does not resume")
+
+
+@define_case(timeout_seconds=240)
+def check_unreadable_earlier_branch_of_writes_is_named_in_refusal(context):
+    """Only the bucket is left. Trigger: an earlier branch of writes is deleted without a recovery. Control: after one."""
+    cluster = context.start_cluster(*CLUSTER_FLAGS)
+    run_query(cluster.create_database("shop"), CREATE_ORDERS)
+    uri = cluster.get_uri("shop", "writes")
+    cluster.require_command("restore", "shop", "--at=now", "--name=drill", "--route=writes")
+    run_query(uri, INSERT_ORDER)
+    cluster.require_command("endpoint", "set", "shop", "writes", "--branch=main")
+    upload_all_data(cluster)
+    restore_from_bucket(cluster)
+    for name in ["main"] if context.should_inject_fault else ["main", "drill"]:
+        require_condition(recover_branch(cluster, f"shop/{name}").exit_code == 0, f"{name=} did not recover")
+    cluster.require_command("branch", "delete", "shop/drill")
+    [(xid,)] = run_query(uri, f"{INSERT_ORDER} RETURNING pg_current_xact_id()::text")
+    history = start_thread(cluster.run_command, "history", "shop")
+    for result in cluster.run_command("restore", "shop", "--before-xid", xid), history.result():
+        has_names = all(name in str(result.error) for name in ("shop/main", "shop/drill"))
+        is_refused = result.exit_code == REFUSED_EXIT_CODE and has_names
+        assert_true(is_refused if context.should_inject_fault else result.exit_code == 0, f"{result}")
+    cluster.require_command("restore", "shop/main", "--before-xid", xid, "--route=writes")
+    assert_equal("row count", run_query(uri, COUNT_ORDERS), [(0,)])

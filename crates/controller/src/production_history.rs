@@ -18,7 +18,7 @@ pub async fn search_history(
     query: HistoryQuery,
 ) -> Result<History> {
     let (max_count, times) = history::validate_query(database, &query, controller.clock.get_time())?;
-    let production = Production::load_without_waiting(controller, database).await?;
+    let production = &Production::load_without_waiting(controller, database).await?;
     if let Some(xid) = query.xid.or(query.run) {
         let branch = production.find_branch_with_commit(xid).await?;
         return history::search_history(controller, database, &branch, query).await;
@@ -32,7 +32,8 @@ pub async fn search_history(
         let query = HistoryQuery { since: Some(*part.start()), until: Some(*part.end()), ..query.clone() };
         match branches.iter().find(|branch| branch.id == id) {
             Some(branch) => searches.push(async move {
-                let page = history::search_history(controller, database, branch, query).await;
+                let search = Box::pin(history::search_history(controller, database, branch, query));
+                let page = production.read_candidate(branch, search).await?;
                 page.map(|page| (&branch.value, page)).add_context(|| format!("{}/{}", database.name, branch.name))
             }),
             None => incomplete_until = incomplete_until.max(query.until),

@@ -4,6 +4,7 @@
 //! reuse XIDs and LSNs, so one of those must mean the same on all branches that have had `writes` within the retention.
 
 use std::collections::HashSet;
+use std::time::Duration;
 
 use branchline_metadata::Versioned;
 use branchline_metadata::records::{BranchRecord, DatabaseRecord, EndpointRecord};
@@ -17,6 +18,8 @@ use crate::writes_history::WritesHistory;
 use crate::{names, targets};
 
 pub const MAX_CONCURRENT_BRANCHES: usize = 16;
+/// An earlier branch of `writes` can stay unreadable for the whole retention, if it was deleted with a damaged log.
+const EARLIER_BRANCH_TIMEOUT: Duration = Duration::from_secs(15);
 
 pub struct ResolvedSource {
     /// It can be deleted, if it has had `writes`.
@@ -146,6 +149,22 @@ impl<'a> Production<'a> {
         Error::refused(format!("{problem}; name a branch instead of {}{candidates}", self.database.name))
     }
 
+    /// Awaits `read`, which reads `branch`. If that is an earlier branch and too slow, the refusal names the current one.
+    pub async fn read_candidate<T>(&self, branch: &BranchRecord, read: impl Future<Output = T>) -> Result<T> {
+        let current_id = self.history.get_current_branch();
+        if branch.id == current_id {
+            return Ok(read.await);
+        }
+        tokio::time::timeout(EARLIER_BRANCH_TIMEOUT, read).await.map_err(|_| {
+            let problem = format!(
+                "the history of {}, an earlier branch of writes, was not readable within {EARLIER_BRANCH_TIMEOUT:?}",
+                self.describe_branch(branch)
+            );
+            let current = format!("{}/{}", self.database.name, names::get_branch_name(self.controller, current_id));
+            self.build_refusal(problem, [current, self.describe_branch(branch)].into_iter())
+        })
+    }
+
     pub async fn find_branch_at(&self, time: Timestamp) -> Result<Versioned<BranchRecord>> {
         if time < self.oldest_time {
             // Every branch refuses that time.
@@ -170,12 +189,13 @@ impl<'a> Production<'a> {
             return Ok(branches.remove(0));
         }
         let search_branch = |branch: Versioned<BranchRecord>| async move {
-            let result = targets::find_commit(self.controller, self.database, &branch, xid).await;
-            (result.add_context(|| self.describe_branch(&branch)), branch)
+            let search = Box::pin(targets::find_commit(self.controller, self.database, &branch, xid));
+            let result = self.read_candidate(&branch, search).await?;
+            Ok::<_, Error>((result.add_context(|| self.describe_branch(&branch)), branch))
         };
         let mut results = stream::iter(branches.clone()).map(search_branch).buffered(MAX_CONCURRENT_BRANCHES);
         let (mut commits, mut refusal) = (Vec::new(), None);
-        while let Some((result, branch)) = results.next().await {
+        while let Some((result, branch)) = results.try_next().await? {
             match result {
                 // That branch has only XIDs with the same low 32 bits.
                 Err(error) if error.kind == ErrorKind::Refused => refusal = refusal.or(Some(error)),
@@ -209,7 +229,8 @@ impl<'a> Production<'a> {
         let (equal_branches, other_branches): (Vec<_>, Vec<_>) =
             branches.into_iter().partition(|branch| branch.find_log(lsn) == current.find_log(lsn));
         let describe_candidate = |branch: Versioned<BranchRecord>| async move {
-            match targets::resolve_target(self.controller, self.database, &branch, Target::Lsn(lsn)).await {
+            let search = Box::pin(targets::resolve_target(self.controller, self.database, &branch, Target::Lsn(lsn)));
+            match self.read_candidate(&branch, search).await? {
                 Err(error) if error.kind == ErrorKind::Refused => Ok(None),
                 result => result.map(|_| Some(self.describe_branch(&branch))),
             }
