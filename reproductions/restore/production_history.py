@@ -245,3 +245,17 @@ def check_random_targets_match_model_of_production(context):
             step()
             model.record_state()
     return f"seed={SEED} commit_count={len(model.commits)}"
+
+
+@define_case(timeout_seconds=120)
+def check_xid_that_current_branch_rolled_back_selects_no_earlier_commit(context):
+    """An XID has committed on main, and writes has left it. Trigger: the next branch rolls it back. Control: commits it."""
+    database = Database(context, CREATE_ORDERS, cluster_flags=FAST_STORAGE_FLAGS)
+    cluster, early_time = database.cluster, format_time(time.time())
+    insertion = "INSERT INTO orders DEFAULT VALUES RETURNING pg_current_xact_id()::text"
+    run_query(database.writes_uri, *[insertion] * 100)
+    cluster.require_command("restore", "shop", "--at", early_time, "--name=first", "--route=writes")
+    connection = context.open_connection(database.writes_uri)
+    with connection.transaction(force_rollback=context.should_inject_fault):
+        [(xid,)] = run_statement(connection, insertion)
+    assert_candidates(cluster.run_command("restore", "shop", "--before-xid", xid), "main", "first")
