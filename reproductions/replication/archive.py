@@ -977,3 +977,18 @@ def check_swap_during_encrypting_archive_command_keeps_archive_valid(context):
         require_condition(wait_until(lambda: not is_running(postmaster), 60), "the replaced server has not ended")
     backup.recover_from_archive(directory, restore_command=f"test -f {target} && {CIPHER} -d -in {target} -out %p")
     assert_equal(f"recovered rows ({failed_count=})", try_query(backup.uri, COUNT_ORDERS), [(50000,)])
+
+
+@define_case(timeout_seconds=200)
+def check_move_reports_connections_that_its_timeline_swap_ends(context):
+    """Trigger: writes returns to main, where a session has a temporary table. Control: it moves to a new branch."""
+    cluster, archive_directory, uri = start_archiving_database(context)
+    connection = context.open_connection(cluster.get_uri("shop/main"))
+    run_statement(connection, "CREATE TEMPORARY TABLE staged AS SELECT 1")
+    cluster.require_command("restore", "shop", "--at=now", "--name=restored", "--route=writes")
+    require_condition(wait_for_archive(uri, archive_directory), "no segment is archived")
+    cluster.require_command("branch", "create", "shop/later")
+    branch = "main" if context.should_inject_fault else "later"
+    report = cluster.require_command("endpoint", "set", "shop", "writes", "--branch", branch)["left_behind"]
+    ended_connections = report.get("timeline_swap", {}).get("ended_connections", [])
+    assert_equal(f"ended connection count of {report}", len(ended_connections), int(context.should_inject_fault))

@@ -16,6 +16,7 @@ use tokio::time::{Interval, MissedTickBehavior};
 
 use crate::Config;
 use crate::clock::ClusterClock;
+use crate::endpoint_transfer::TimelineSwap;
 use crate::liveness::Observer;
 use crate::operations::OperationRecord;
 use crate::placement::{RecentFaults, Reservations};
@@ -25,6 +26,7 @@ pub const RETRY_DELAY: Duration = Duration::from_millis(50);
 const CLOCK_TIMEOUT: Duration = Duration::from_secs(1);
 /// Spreads the etcd requests of hundreds of simultaneous starts. Agents start the servers more slowly than this.
 const TEST_ASSIGNMENT_INTERVAL: Duration = Duration::from_millis(5);
+const MAX_QUEUED_TIMELINE_SWAPS: usize = 256;
 
 /// The caches guide placement and reconciliation. Answers to users come from linearizable reads.
 pub struct Controller {
@@ -36,6 +38,7 @@ pub struct Controller {
     pub reservations: Reservations,
     pub recent_faults: RecentFaults,
     pub observer: Observer,
+    pub timeline_swaps: tokio::sync::broadcast::Sender<TimelineSwap>,
     pub test_assignment_pacer: tokio::sync::Mutex<Interval>,
     pub nodes: TableCache<NodeRecord>,
     pub databases: TableCache<DatabaseRecord>,
@@ -62,6 +65,7 @@ impl Controller {
             reservations: Reservations::default(),
             recent_faults: RecentFaults::default(),
             observer: Observer::default(),
+            timeline_swaps: tokio::sync::broadcast::Sender::new(MAX_QUEUED_TIMELINE_SWAPS),
             test_assignment_pacer: test_assignment_pacer.into(),
             nodes: log.get_nodes().clone(),
             databases: metadata.watch_table().await?,

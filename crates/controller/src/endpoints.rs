@@ -137,6 +137,7 @@ pub async fn move_endpoint(
         controller.metadata.wait_for_backup().await?;
         return Ok(Some(diverged));
     }
+    let swaps = controller.timeline_swaps.subscribe();
     let build_transaction =
         || retry_while_fenced(|| build_route_change(controller, request, database, name, options, login_policy));
     let (previous_branch, endpoint) =
@@ -153,8 +154,8 @@ pub async fn move_endpoint(
     };
     let diverged =
         describe_diverged_commits(controller, previous_branch, endpoint.branch).await.map_err(report_route)?;
-    endpoint_transfer::wait_for_archive_timeline(controller, endpoint.branch).await;
-    Ok(Some(diverged.add_report(report)))
+    let timeline_swap = endpoint_transfer::wait_for_archive_timeline(controller, endpoint.branch, swaps).await;
+    Ok(Some(DivergedCommits { timeline_swap, ..diverged.add_report(report) }))
 }
 
 /// Makes a forced move from a branch that forks from lost WAL to the ancestor that lost it. Returns `None` for any

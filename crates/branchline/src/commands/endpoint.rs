@@ -61,6 +61,8 @@ pub async fn describe_diverged_commits(
     let warning = warning.as_ref().map(|warning| format!("\nWarning: {warning}.")).unwrap_or_default();
     let sequences = format_unmatched_sequences(diverged);
     let subscriptions: String = disabled_subscriptions.iter().map(|name| format_disabled_subscription(name)).collect();
+    let swap_losses: String =
+        diverged.timeline_swap.iter().map(|swap| super::swap::format_losses(database, swap)).collect();
     // The move is complete, so the command succeeds even without this list.
     let endpoints: Vec<Endpoint> = client.get_resource(&["databases", database, "endpoints"]).await.unwrap_or_default();
     let format_stale_endpoint = |Endpoint { name, .. }: &Endpoint| {
@@ -73,7 +75,7 @@ pub async fn describe_diverged_commits(
         endpoints.iter().filter(|endpoint| endpoint.branch == *branch).map(format_stale_endpoint).collect();
     format!(
         "\n{database}/{branch} is now read-only. Commits that stay behind there: {count}.{warning}{sequences}\
-         {subscriptions}{stale_endpoints}"
+         {subscriptions}{swap_losses}{stale_endpoints}"
     )
 }
 

@@ -141,6 +141,9 @@ pub struct DivergedCommits {
     /// The number of all such sequences, if there are any.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub unmatched_sequence_count: Option<usize>,
+    /// The swap that gave the new branch's server the archive's highest timeline, if it needed one.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub timeline_swap: Option<super::SwapSummary>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]

@@ -6,10 +6,8 @@ use branchline_metadata::records::ComputeState;
 use branchline_types::BranchId;
 
 use super::StepRunner;
-use crate::api::SwapCompute;
 use crate::controller::Controller;
-use crate::request::RequestId;
-use crate::swap::swap_compute;
+use crate::endpoint_transfer::run_timeline_swap;
 
 const MAX_CONCURRENT_SWAPS: usize = 8;
 
@@ -28,8 +26,7 @@ impl TimelineReconciler {
             self.0.start_step(branch, |controller| async move {
                 // The step may have been queued for a long time.
                 if needs_swap(&controller, branch) {
-                    tracing::info!(%branch, "swapping a server, because the archive has a higher timeline");
-                    swap_compute(&controller, &RequestId::generate(), branch, &SwapCompute::default()).await?;
+                    run_timeline_swap(&controller, branch).await?;
                 }
                 Ok(())
             });
