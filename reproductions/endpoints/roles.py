@@ -820,3 +820,35 @@ def check_role_that_becomes_ambiguous_during_move_is_refused(context):
     assert_equal(
         "ID inserted through writes", shop.run_writes("INSERT INTO orders VALUES (101) RETURNING id"), [(101,)]
     )
+
+
+def assert_roles_are_ambiguous_after_drill(context, source, target):
+    """main and source each create app, with --restore-logins between them. target is main, or the fork `later`."""
+    cluster = context.start_cluster(*FAST_STORAGE_FLAGS)
+    run_query(cluster.create_database("shop"), "CREATE TABLE salaries AS SELECT 1 AS amount")
+    uri = cluster.get_uri("shop", "writes")
+    # The branch of reads receives each change of production's roles, so it must not be the target.
+    cluster.require_command("restore", "shop", "--at=now", "--route=reads")
+    cluster.require_command("branch", "create", "shop/drill")
+    if context.should_inject_fault:
+        assert_writes_moves(cluster, "drill")
+        assert_writes_moves(cluster, "main")
+    cluster.require_command("branch", "create", "shop/restored")
+    run_query(uri, "CREATE ROLE app LOGIN", "GRANT SELECT ON salaries TO app")
+    cluster.require_command("branch", "create", "shop/later")
+    cluster.require_command("endpoint", "set", "shop", "writes", "--branch", source, "--restore-logins")
+    run_query(uri, "CREATE ROLE app LOGIN")
+    move_despite_ambiguous_roles(cluster, "writes", target, "app")
+    assert_equal("roles that read salaries", list_table_readers(uri, ["app"]), [])
+
+
+@define_case(timeout_seconds=150)
+def check_independent_roles_are_ambiguous_after_earlier_return_of_writes(context):
+    """Trigger: writes has left main and returned, before the role and the move's source exist. Control: it has not."""
+    assert_roles_are_ambiguous_after_drill(context, "restored", "main")
+
+
+@define_case(timeout_seconds=150)
+def check_independent_roles_are_ambiguous_on_branch_that_succeeded_main_earlier(context):
+    """Trigger: the move's source succeeded main before the role existed. Control: it has never had writes."""
+    assert_roles_are_ambiguous_after_drill(context, "drill", "later")
