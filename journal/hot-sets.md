@@ -46,3 +46,9 @@ With eight threads and the cache in memory, three successive restores of 395,515
 2.6 s (development build, load average 85; only the first had write traffic). In the first, the page servers' largest cost
 was the zeroing of new huge pages as their own caches grew. The last made no object-store request. The agent's time is
 spread over copying and the kernel's page allocation, with no single cause.
+
+## The end of a burst
+
+A server checked its hot set only after 1,024 further accesses. If a check fell near the end of a bulk load, and the server then
+stayed idle, the last pages were never published. On an overloaded machine, `corrupt_local_versions_change_no_page_and_are_rebuilt`
+timed out with a hot set that stayed at 2,841 pages. A check that follows 1,024 accesses is now repeated once after any further access.

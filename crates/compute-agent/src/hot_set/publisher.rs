@@ -85,14 +85,18 @@ impl HotSetPublisher<'_> {
         let mut published =
             Publication { ranking: Arc::default(), page_count: self.warmer.get_progress().total_page_count };
         let mut interval = MIN_PUBLICATION_INTERVAL;
+        let mut min_access_count = MIN_ACCESS_COUNT;
         loop {
             status.update_cache(|cache| cache.hot_page_count = published.page_count as u64);
             sleep(interval).await;
-            if get_access_count() < checked_access_count + MIN_ACCESS_COUNT {
+            let new_access_count = get_access_count().saturating_sub(checked_access_count);
+            if new_access_count < min_access_count {
                 interval = MIN_PUBLICATION_INTERVAL;
                 continue;
             }
-            checked_access_count = get_access_count();
+            checked_access_count += new_access_count;
+            // This check can fall inside a burst of accesses, whose remainder must be published however small it is.
+            min_access_count = if new_access_count >= MIN_ACCESS_COUNT { 1 } else { MIN_ACCESS_COUNT };
             interval = match self.publish_if_changed(&mut published).await {
                 Ok(true) => MIN_PUBLICATION_INTERVAL,
                 Ok(false) => MAX_PUBLICATION_INTERVAL.min(interval * 2),
