@@ -7,6 +7,7 @@ use branchline_local_cluster::Role;
 use branchline_metadata::records::{ComputeRecord, ComputeSpec, NodeRecord, ReaderPinRecord, Replacement};
 use branchline_metadata::{Metadata, Versioned};
 use branchline_rpc::calls::agent::{AttemptSwitch, GetStandbyStatus, PromoteStandby, SwitchOutcome};
+use branchline_rpc::calls::dependencies::ProbeDependencies;
 use branchline_rpc::{Call, RpcRouter};
 use branchline_types::{ComputeId, Lsn, NodeName, Result, Timestamp};
 use tokio::net::TcpListener;
@@ -81,6 +82,7 @@ impl ManualSwap {
         let target = (self.cluster.open_rpc_client(), self.get_control_address(&self.new.node.0).await);
         let proxy = RpcRouter::new(target)
             .add_handler(async |(rpc, address), call: GetStandbyStatus| rpc.send_call(&address, &call, TIMEOUT).await)
+            .add_handler(async |(rpc, address), call: ProbeDependencies| rpc.send_call(&address, &call, TIMEOUT).await)
             .add_handler(move |_, call: PromoteStandby| {
                 sender.send(call).unwrap();
                 async move { if should_confirm { Ok(()) } else { std::future::pending().await } }

@@ -28,7 +28,7 @@ async fn create_earlier_cluster(database: DatabaseId, change_count: usize) -> (M
     let record = json!({
         "id": database, "name": "shop", "created_at": time, "is_ready": true, "retention_seconds": 1,
         "history_start": time, "cache_bytes": 1, "settings": {}, "wal_segment_bytes": 1, "superuser": "postgres",
-        "superuser_password": "password",
+        "superuser_password": "password", "postgres_major_version": 18,
     });
     let record: DatabaseRecord = serde_json::from_value(record).unwrap();
     for _ in 0..change_count {
