@@ -39,3 +39,9 @@ all log servers after a restore, and the removal of state that belongs to a purg
 - A broken watch resumes at its last event. A table that has not changed since etcd's last compaction is still listed again, in pages of 1,000 keys.
 - The quota alarm is read from etcd's status. A write probe could not store its result, and would add a revision for each probe.
 - conda-forge has no etcd after 3.4.16, so local clusters keep it. A watch that goes back in time is harmless, because earlier revisions are skipped.
+
+## A shard map that cannot be changed
+
+A page server advances its shards' generations when it starts. One map with an unknown field refused that write, and the
+process exited, which stopped every database. Attaching the old generation would not fence the previous process. So only that
+database stays unattached, and the write is retried whenever its map changes.

@@ -171,3 +171,24 @@ def check_starting_node_outlasts_stalled_etcd(context):
         pause_processes_temporarily(etcd_processes, 18)
     assert_true(is_running(process), f"{name} has exited: {log.read_text()[-400:]}")
     assert_true(wait_until(lambda: cluster.get_registered_nodes()[name]["reachable"], 60), f"{name} does not serve")
+
+
+@define_case(timeout_seconds=200)
+def check_unknown_field_in_a_shard_map_stops_no_page_server(context):
+    """Trigger: the shard map of shop has a field of a later release during a restart. Control: it has none."""
+    cluster, uri = start_database(context)
+    [key] = read_records(cluster, "shard-maps")
+    other_uri = cluster.create_database("other")
+    cluster.require_command("cluster", "down")
+    cluster.start_node("etcd-1")
+    record = read_records(cluster, "shard-maps")[key]
+    if context.should_inject_fault:
+        write_record(cluster, key, record | {"later": 1})
+    result = cluster.run_command("cluster", "up")
+    rows = wait_for_query(other_uri, "SELECT 1", 30)
+    assert_equal(f"rows of another database after cluster up: {result}", rows, [(1,)])
+    if context.should_inject_fault:
+        write_record(cluster, key, record)
+    assert_equal("rows of shop without the field", wait_for_query(uri, COUNT_ORDERS, 60), [(1000,)])
+    shards = read_records(cluster, "shard-maps")[key]["shards"]
+    assert_equal("shards with an old generation", [shard for shard in shards if shard in record["shards"]], [])

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use branchline_metadata::records::ShardMapRecord;
-use branchline_metadata::{Change, Revision, Versioned};
+use branchline_metadata::{Change, Revision, Versioned, retry_while_unavailable};
 use branchline_node::{NameClaim, NodeContext};
 use branchline_types::{BranchId, DatabaseId, Error, ErrorKind, Generation, Lsn, Result};
 use futures::{StreamExt, TryStreamExt};
@@ -21,21 +21,33 @@ const REPLICA_WAIT_TIMEOUT: Duration = Duration::from_millis(200);
 
 /// Fences this node's previous process, which may still have an upload or a deletion in progress. The name must be
 /// claimed first, so that the previous process cannot attach the new generations.
-pub async fn take_new_generations(context: &NodeContext) -> Result<()> {
-    let maps = context.metadata.list_known_records::<ShardMapRecord>(&()).await?;
-    let own_maps = maps.into_iter().filter(|map| map.shards.iter().any(|shard| shard.node == context.name));
+///
+/// Returns the maps that this release cannot change, whose shards still have the previous process's generations.
+pub async fn take_new_generations(context: &NodeContext) -> Result<Vec<ShardMapRecord>> {
+    let mut maps = context.metadata.list_known_records::<ShardMapRecord>(&()).await?;
+    maps.retain(|map| map.shards.iter().any(|shard| shard.node == context.name));
     let update_map = |map: Versioned<ShardMapRecord>| async move {
-        let advance_generations = |map: &mut ShardMapRecord| {
-            let own_shards = map.shards.iter_mut().filter(|shard| shard.node == context.name);
-            own_shards.for_each(|shard| shard.assign_to(context.name.clone()));
-            Ok(())
-        };
-        match context.metadata.update_record(&map.database, advance_generations).await {
-            Err(error) if error.kind != ErrorKind::NotFound => Err(error),
-            _ => Ok(()),
-        }
+        Result::<_>::Ok((!advance_generations(context, map.database).await?).then_some(map.value))
     };
-    futures::stream::iter(own_maps).map(Ok).try_for_each_concurrent(MAX_CONCURRENT_MAP_UPDATES, update_map).await
+    let updates = futures::stream::iter(maps).map(update_map).buffer_unordered(MAX_CONCURRENT_MAP_UPDATES);
+    Ok(updates.try_collect::<Vec<_>>().await?.into_iter().flatten().collect())
+}
+
+/// Returns false if this release cannot change the shard map of `database`.
+async fn advance_generations(context: &NodeContext, database: DatabaseId) -> Result<bool> {
+    let reassign_shards = |map: &mut ShardMapRecord| {
+        let own_shards = map.shards.iter_mut().filter(|shard| shard.node == context.name);
+        own_shards.for_each(|shard| shard.assign_to(context.name.clone()));
+        Ok(())
+    };
+    match context.metadata.update_record(&database, reassign_shards).await {
+        Err(error) if error.kind == ErrorKind::Refused => {
+            tracing::error!(%database, %error, "the shards of a database stay unattached");
+            Ok(false)
+        }
+        Err(error) if error.kind != ErrorKind::NotFound => Err(error),
+        _ => Ok(true),
+    }
 }
 
 struct AttachedDatabase {
@@ -158,7 +170,13 @@ impl Attachments {
     }
 
     /// Returns only if another process has taken this node's name. Dropping the future detaches every shard.
-    pub async fn follow_metadata(&self, claim: &NameClaim) -> Result<()> {
+    /// `unfenced_maps` is the result of `take_new_generations`. Their generations are never attached.
+    pub async fn follow_metadata(&self, claim: &NameClaim, unfenced_maps: Vec<ShardMapRecord>) -> Result<()> {
+        let context = &self.node.context;
+        let has_unfenced_shard = |map: &ShardMapRecord| {
+            let old_maps = unfenced_maps.iter().filter(|old| old.database == map.database);
+            old_maps.flat_map(|old| &old.shards).any(|old| old.node == context.name && map.shards.contains(old))
+        };
         let _guard = DetachOnDrop(self);
         let mut maps = self.node.shard_maps.subscribe_changes();
         let mut logs = self.node.log.get_logs().subscribe_changes();
@@ -168,6 +186,9 @@ impl Attachments {
         loop {
             tokio::select! {
                 Some(change) = maps.recv() => match change {
+                    Change::Put(map) if has_unfenced_shard(&map) => {
+                        retry_while_unavailable(|| advance_generations(context, map.database)).await?;
+                    }
                     Change::Put(map) => {
                         if map.revision > confirmed_revision && self.has_new_own_shard(&map) {
                             let cached_maps = self.node.shard_maps.list_records(&());

@@ -72,7 +72,7 @@ pub async fn run_service(context: NodeContext, listeners: Listeners, config: Con
     let threads = serve::ConnectionThreads::new(config.memory_cache_mb);
     let store = PageStore::open(config, &context.data_directory.join("cache"), context.objects.clone())?;
     let claim = context.claim_name().await?;
-    retry_while_unavailable(|| attachment::take_new_generations(&context)).await?;
+    let unfenced_maps = retry_while_unavailable(|| attachment::take_new_generations(&context)).await?;
     store.register_metrics(&mut context.metrics.lock());
     let metrics = Metrics::register_metrics(&mut context.metrics.lock());
     let metadata = &context.metadata;
@@ -100,7 +100,7 @@ pub async fn run_service(context: NodeContext, listeners: Listeners, config: Con
     });
     let attachments = Arc::new(Attachments::new(node.clone()));
     tokio::select! {
-        result = attachments.follow_metadata(&claim) => result,
+        result = attachments.follow_metadata(&claim, unfenced_maps) => result,
         never = context.health.monitor_log_servers(|| node.log.probe_replicas()) => match never {},
         never = secondary::follow_secondary_shards(node.clone()) => match never {},
         result = serve::accept_connections(attachments.clone(), listeners.data) => result,
