@@ -50,6 +50,12 @@ What failed on the way:
 - **A recent fault was ignored once all other hosts had many starts.** Seed 73 of the liveness simulation put 11 starts on
   one host beside an empty one, because a third, full host had none. The best host's starts now decide.
 - **An agent that answered nobody for 10 s counted as hung.** A real overload then silenced one for 5 s, so it is now 30 s.
+- **Silence toward the controllers hid a storage fault.** A host that had lost both them and the page servers renewed its
+  leases and answered the gateways, so its cache misses hung indefinitely. Its status in etcd can be stale too, so the
+  gateways now relay the storage probe, and the usual comparison decides.
+- **Any commit counted as progress.** A job inside the server kept it on a host that answered no gateway, and writes to cached
+  pages kept it on a busy host whose page requests were dropped. Either silence now ends the server after 30 s without a break,
+  whatever it commits. The earlier timeouts moved both in under 4 s, but could not tell them from overload.
 
 With 100 databases at 200 TPS, all nodes and clients shared four cores of a busy machine. Most databases commit about once a
 second, so the longest gap without a storm is 1 s. The second column includes the [CPU shares](cpu-shares.md) and the first

@@ -31,10 +31,10 @@ def enter_network_namespace():
             libc.setns(original_namespace.fileno(), CLONE_NEWNET)
 
 
-def start_node_in_group(cluster, name):
-    """Start a node with ISOLATED_GROUP_ID, by which a firewall rule selects its sockets."""
+def start_node_in_group(cluster, name, group_id=ISOLATED_GROUP_ID):
+    """Start a node with group_id, by which a firewall rule selects its sockets."""
     command = [os.environ["BRANCHLINE_BINARY"], "cluster", "start-node", name]
-    subprocess.run(command, env=cluster.environment, group=ISOLATED_GROUP_ID, check=True, capture_output=True)
+    subprocess.run(command, env=cluster.environment, group=group_id, check=True, capture_output=True)
 
 
 @contextlib.contextmanager

@@ -188,6 +188,11 @@ impl Cluster {
         calls.collect::<FuturesUnordered<_>>().any(async |answer| answer == Ok(true)).await;
     }
 
+    pub async fn call_node<C: Call>(&self, name: &NodeName, call: &C) -> Result<C::Response> {
+        let node = self.nodes.get_record(name).ok_or_else(|| Error::not_found(format!("node {name} is unknown")))?;
+        self.rpc.send_call(&node.control_address, call, LOOKUP_TIMEOUT).await
+    }
+
     pub async fn probe_host_path(&self, name: &NodeName) -> Result<HostPath> {
         let node = self.nodes.get_record(name).ok_or_else(|| Error::not_found(format!("node {name} is unknown")))?;
         let address = &node.control_address;

@@ -60,7 +60,7 @@ use std::sync::Arc;
 
 pub use access_rules::AccessRules;
 use branchline_node::{Listeners, NodeContext};
-use branchline_rpc::calls::gateway::ProbeHostPath;
+use branchline_rpc::calls::gateway::{ProbeHostPath, RelayStorageProbe};
 use branchline_types::{DatabaseId, Error, Result};
 pub use config::Config;
 pub use drain::MAX_EVICTION_DURATION;
@@ -141,7 +141,10 @@ pub async fn run_service(context: NodeContext, listeners: Listeners, config: Con
     metrics::register_route_metrics(&context, &gateway, cluster.databases.clone());
     let routes = control::build_router(gateway.clone()).into_routes(&context.cluster_secret);
     let cluster_calls = access::build_router(cluster.clone())
-        .add_handler(|cluster, ProbeHostPath { node }| async move { cluster.probe_host_path(&node).await });
+        .add_handler(|cluster, ProbeHostPath { node }| async move { cluster.probe_host_path(&node).await })
+        .add_handler(
+            |cluster, call: RelayStorageProbe| async move { cluster.call_node(&call.node, &call.probe).await },
+        );
     let routes = routes.merge(cluster_calls.into_routes(&context.cluster_secret));
     let follow_changes = async {
         let mut changes = cluster.subscribe_changes();

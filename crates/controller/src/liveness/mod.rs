@@ -22,9 +22,9 @@ pub use self::storage_comparison::{compare_hosts, find_storage_fault};
 
 /// A node, or a server with a symptom, that shows no progress for this long is hung.
 const HANG_TIMEOUT: Duration = Duration::from_secs(10);
-/// The same for an agent that renews leases and answers nobody. Thousands of backends that wake at once can silence it
-/// for several seconds.
-const SILENT_AGENT_TIMEOUT: Duration = Duration::from_secs(30);
+/// How long an agent may answer nobody, or get no answer from storage, even while its server commits: background jobs and
+/// writes to cached pages need neither. Thousands of backends that wake at once can silence it for several seconds.
+const SILENCE_TIMEOUT: Duration = Duration::from_secs(30);
 /// A server that cannot start for this long moves, because its host's disk may be full or faulty.
 const START_FAILURE_TIMEOUT: Duration = Duration::from_secs(1);
 /// It is longer, because such a server still has its connections and its cache, and the log servers may be at fault.
@@ -183,13 +183,14 @@ fn find_silent_loss(server: &ServerEvidence) -> Option<LossCause> {
         }
         (Some(HostPath::Disconnected), _) => Some(LossCause::Disconnected),
         (_, Some(Lease::Expired)) => {
-            let is_overdue = server.symptom_duration >= SILENT_AGENT_TIMEOUT;
+            let is_overdue = server.symptom_duration >= SILENCE_TIMEOUT;
             (!server.starts_beside_live_server || is_overdue).then_some(LossCause::ExpiredLease)
         }
         (Some(HostPath::AcceptsConnections), _) => {
-            (server.idle_duration >= SILENT_AGENT_TIMEOUT).then_some(LossCause::HungNode)
+            (server.symptom_duration >= SILENCE_TIMEOUT).then_some(LossCause::HungNode)
         }
-        (Some(HostPath::Answers) | None, _) => None,
+        (Some(HostPath::Answers), _) => find_storage_loss(server),
+        (None, _) => None,
     }
 }
 
@@ -198,14 +199,21 @@ fn find_reported_loss(server: &ServerEvidence) -> Option<LossCause> {
     match server.symptom? {
         Symptom::SilentHost => None,
         Symptom::StoppedAgent => Some(LossCause::StoppedAgent),
-        Symptom::StorageFault => match server.own_storage_fault? {
-            OwnStorageFault::CutOff => Some(LossCause::CutOffStorage),
-            OwnStorageFault::Ignored => Some(LossCause::SilentStorage),
-            OwnStorageFault::Silent if server.lease == Some(Lease::Expired) => Some(LossCause::ExpiredLease),
-            OwnStorageFault::Silent => (server.idle_duration >= HANG_TIMEOUT).then_some(LossCause::SilentStorage),
-        },
+        Symptom::StorageFault => find_storage_loss(server),
         Symptom::NoLease => (server.symptom_duration > LEASE_LOSS_TIMEOUT).then_some(LossCause::ExpiredLease),
         Symptom::FailedStart => (server.symptom_duration > START_FAILURE_TIMEOUT).then_some(LossCause::FailedStart),
         Symptom::StalledStart => Some(LossCause::StalledStart),
+    }
+}
+
+fn find_storage_loss(server: &ServerEvidence) -> Option<LossCause> {
+    match server.own_storage_fault? {
+        OwnStorageFault::CutOff => Some(LossCause::CutOffStorage),
+        OwnStorageFault::Ignored => Some(LossCause::SilentStorage),
+        OwnStorageFault::Silent if server.lease == Some(Lease::Expired) => Some(LossCause::ExpiredLease),
+        OwnStorageFault::Silent => {
+            let is_overdue = server.symptom_duration >= SILENCE_TIMEOUT;
+            (server.idle_duration >= HANG_TIMEOUT || is_overdue).then_some(LossCause::SilentStorage)
+        }
     }
 }

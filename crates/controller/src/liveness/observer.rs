@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use branchline_metadata::records::{
-    ComputeRecord, ComputeState, ComputeStatusRecord, LeaderRecord, LogRecord, NodeFault, NodeRole,
+    ComputeRecord, ComputeState, ComputeStatusRecord, LeaderRecord, LogRecord, NodeFault, NodeRecord, NodeRole,
 };
 use branchline_rpc::calls::ProbeNode;
 use branchline_rpc::calls::gateway::{HostPath, ProbeHostPath};
@@ -157,11 +157,15 @@ async fn starts_beside_live_server(controller: &Controller, compute: &ComputeRec
     try_fetch_lease(controller, branch).await.is_some_and(|(remaining, _)| !remaining.is_zero())
 }
 
+pub(super) fn list_reachable_gateways(controller: &Controller) -> Vec<NodeRecord> {
+    let nodes = controller.nodes.list_records(&()).into_iter();
+    nodes.filter(|node| node.role == NodeRole::Gateway && node.is_reachable).map(|node| node.value.clone()).collect()
+}
+
 /// The result is `None` if no gateway answers.
 fn start_path_probe(controller: &Controller, host: &NodeName) -> impl Future<Output = Option<HostPath>> + use<> {
     controller.observer.host_paths.start_probe(host.clone(), || {
-        let mut gateways = controller.nodes.list_records(&());
-        gateways.retain(|node| node.role == NodeRole::Gateway && node.is_reachable);
+        let gateways = list_reachable_gateways(controller);
         let (rpc, call) = (controller.context.rpc.clone(), ProbeHostPath { node: host.clone() });
         async move {
             let calls = gateways.iter().map(|gateway| rpc.send_call(&gateway.control_address, &call, PROBE_TIMEOUT));
@@ -215,6 +219,13 @@ pub async fn assess_server(controller: &Controller, compute: &ComputeRecord) -> 
             else => break,
         }
         evidence.is_fault_widespread = controller.observer.is_fault_widespread.load(Ordering::Relaxed);
+    }
+    // The status of a silent host can be stale, so its storage is probed whether or not that reports a fault.
+    if evidence.host_path == Some(HostPath::Answers)
+        && decide(&evidence) == Liveness::Suspect
+        && let Ok(comparison) = compare_hosts(controller, compute, true).await
+    {
+        (evidence.own_storage_fault, healthy_hosts) = (comparison.own_fault, Some(comparison.healthy_hosts));
     }
     Ok(Assessment { liveness: decide(&evidence), healthy_hosts })
 }

@@ -36,17 +36,20 @@ enum Condition {
     Dead,
     /// No process runs, but the kernel accepts connections.
     Frozen,
-    /// Only the threads that renew leases run.
+    /// Only the threads that renew leases, and background jobs that commit, run.
     HungAgent,
     CutOffFromControllers,
     /// The host reaches only the log servers.
     CutOffFromClients,
     CutOffFromLog,
     CutOffFromPageServers,
+    CutOffFromPageServersAndControllers,
+    /// The host's page requests time out, and its servers still commit to cached pages.
+    SilentPageServers,
 }
 
 impl Condition {
-    const FAULTS: [Self; 9] = [
+    const FAULTS: [Self; 11] = [
         Slow,
         Thrashing,
         Dead,
@@ -56,6 +59,8 @@ impl Condition {
         CutOffFromClients,
         CutOffFromLog,
         CutOffFromPageServers,
+        CutOffFromPageServersAndControllers,
+        SilentPageServers,
     ];
 
     /// Returns the documented time within which a server must leave. `None` means that it need not.
@@ -63,9 +68,11 @@ impl Condition {
         match self {
             Healthy | Slow | Thrashing | CutOffFromControllers => None,
             Frozen if is_paused => Some(320),
-            Dead | Frozen | CutOffFromLog | CutOffFromPageServers => Some(LEASE_TICKS),
+            Dead | Frozen | CutOffFromLog | CutOffFromPageServers | CutOffFromPageServersAndControllers => {
+                Some(LEASE_TICKS)
+            }
             CutOffFromClients => Some(25),
-            HungAgent => Some(320),
+            HungAgent | SilentPageServers => Some(320),
         }
     }
 }
@@ -159,20 +166,22 @@ impl World {
             }
             let is_stalled = matches!(host.condition, Slow | Thrashing) && tick < host.stall_end_tick;
             host.is_reachable = match host.condition {
-                Healthy | CutOffFromLog | CutOffFromPageServers => true,
+                Healthy | CutOffFromLog | CutOffFromPageServers | SilentPageServers => true,
                 Slow | Thrashing => host.answers_during_stall || !is_stalled,
-                Dead => fault_ticks < DETECTION_TICKS,
+                Dead | CutOffFromPageServersAndControllers => fault_ticks < DETECTION_TICKS,
                 Frozen | HungAgent | CutOffFromControllers | CutOffFromClients => fault_ticks < FAILURE_TIMEOUT_TICKS,
             };
             host.reports_storage_fault = is_stalled
-                || (matches!(host.condition, CutOffFromLog | CutOffFromPageServers) && fault_ticks >= DETECTION_TICKS);
+                || (matches!(host.condition, CutOffFromLog | CutOffFromPageServers | SilentPageServers)
+                    && fault_ticks >= DETECTION_TICKS);
             let renewal_ticks = match host.condition {
                 Dead | Frozen | CutOffFromLog => None,
                 Thrashing if is_stalled => None,
                 Slow if is_stalled => Some(LEASE_TICKS - 1),
                 _ => Some(RENEWAL_TICKS),
             };
-            let can_commit = host.condition.get_max_failover_ticks(false).is_none();
+            let can_commit = matches!(host.condition, HungAgent | SilentPageServers)
+                || host.condition.get_max_failover_ticks(false).is_none();
             let mut can_start = match host.condition {
                 Healthy => true,
                 Slow | Thrashing => self.random.random_bool(0.2),
@@ -208,15 +217,18 @@ impl World {
             Frozen | HungAgent | Slow | Thrashing => HostPath::AcceptsConnections,
             _ => HostPath::Answers,
         };
+        let own_storage_fault = match host.condition {
+            Slow | Thrashing | SilentPageServers => Some(OwnStorageFault::Silent),
+            CutOffFromLog | CutOffFromPageServers | CutOffFromPageServersAndControllers => {
+                Some(OwnStorageFault::CutOff)
+            }
+            _ => None,
+        };
         let remaining_lease = TICK * server.lease_end_tick.saturating_sub(self.tick);
         ServerEvidence {
             lease: has_result().then_some(Lease::from_remaining_duration(remaining_lease)),
             host_path: has_result().then_some(host_path),
-            own_storage_fault: has_result().then_some(if is_slow {
-                OwnStorageFault::Silent
-            } else {
-                OwnStorageFault::CutOff
-            }),
+            own_storage_fault: has_result().then_some(own_storage_fault).flatten(),
             symptom,
             is_fault_widespread,
             starts_beside_live_server: !server.is_running
@@ -227,6 +239,7 @@ impl World {
     }
 
     fn choose_host(&mut self, old_index: usize, cause: LossCause) -> Option<usize> {
+        let lacks_storage = cause == LossCause::CutOffStorage || self.hosts[old_index].condition == SilentPageServers;
         let describe_host = |(index, host): (usize, &Host)| {
             let state = HostState {
                 server_count: self.iterate_servers(index).count(),
@@ -235,7 +248,7 @@ impl World {
                     || host.last_fault_tick.is_some_and(|tick| self.tick < tick + 600),
                 ..HostState::default()
             };
-            let fails_comparison = cause == LossCause::CutOffStorage && host.condition != Healthy;
+            let fails_comparison = lacks_storage && host.condition != Healthy;
             (host.is_reachable && index != old_index && !fails_comparison).then_some((index, state))
         };
         let mut hosts: Vec<_> = self.hosts.iter().enumerate().filter_map(describe_host).collect();
@@ -389,7 +402,10 @@ fn run_seeds(decide: Decision) -> Result<BTreeSet<LossCause>, String> {
 #[test]
 fn no_fault_schedule_ends_a_live_server_or_delays_a_failover() {
     use LossCause::*;
-    assert_eq!(run_seeds(decide_liveness), Ok([Disconnected, CutOffStorage, ExpiredLease, HungNode].into()));
+    assert_eq!(
+        run_seeds(decide_liveness),
+        Ok([Disconnected, CutOffStorage, ExpiredLease, HungNode, SilentStorage].into())
+    );
 }
 
 #[test]

@@ -7,11 +7,13 @@ use std::time::Duration;
 use branchline_metadata::records::{ComputeRecord, NodeRecord};
 use branchline_rpc::RpcClient;
 use branchline_rpc::calls::agent::{FindStorageFault, StorageFault};
+use branchline_rpc::calls::gateway::RelayStorageProbe;
 use branchline_types::{BranchId, Error, NodeName, Result, ResultExt};
-use futures::future::join_all;
+use futures::future::{join_all, select_ok};
 use tokio::time::{Instant, sleep, timeout_at};
 
 use super::OwnStorageFault;
+use super::observer::list_reachable_gateways;
 use crate::controller::Controller;
 use crate::placement::{self, Priority};
 use crate::resources::CacheDemand;
@@ -36,6 +38,26 @@ pub struct ComparisonKey {
     suspect_host: Option<NodeName>,
     other_hosts: BTreeSet<NodeName>,
     page_servers: BTreeSet<NodeName>,
+}
+
+struct SuspectHost {
+    node: NodeRecord,
+    /// The gateways that send its probes. It is empty if the host answers the controllers.
+    relays: Vec<NodeRecord>,
+}
+
+impl SuspectHost {
+    async fn probe_storage(&self, rpc: &RpcClient, probe: &FindStorageFault) -> Result<Option<StorageFault>> {
+        if self.relays.is_empty() {
+            return probe_storage(rpc, probe, &self.node).await;
+        }
+        let call = RelayStorageProbe { node: self.node.name.clone(), probe: probe.clone() };
+        let mut calls = Vec::new();
+        for relay in &self.relays {
+            calls.push(Box::pin(rpc.send_call(&relay.control_address, &call, STORAGE_CHECK_TIMEOUT)));
+        }
+        Ok(select_ok(calls).await?.0)
+    }
 }
 
 fn list_page_servers(controller: &Controller, branch: BranchId) -> BTreeSet<NodeName> {
@@ -78,7 +100,11 @@ pub async fn compare_hosts(
     let build_probe = || {
         let call = FindStorageFault { page_servers: key.page_servers.clone() };
         let other_hosts = key.other_hosts.iter().filter_map(find_node).collect();
-        run_comparison(controller.context.rpc.clone(), call, key.suspect_host.as_ref().and_then(find_node), other_hosts)
+        let suspect_host = key.suspect_host.as_ref().and_then(find_node).map(|node| SuspectHost {
+            relays: if node.is_reachable { Vec::new() } else { list_reachable_gateways(controller) },
+            node,
+        });
+        run_comparison(controller.context.rpc.clone(), call, suspect_host, other_hosts)
     };
     controller.observer.comparisons.start_probe(key.clone(), build_probe).await
 }
@@ -88,7 +114,7 @@ pub async fn compare_hosts(
 async fn run_comparison(
     rpc: RpcClient,
     call: FindStorageFault,
-    suspect_host: Option<NodeRecord>,
+    suspect_host: Option<SuspectHost>,
     other_hosts: Vec<NodeRecord>,
 ) -> Result<Comparison> {
     let (rpc, call) = (&rpc, &call);
@@ -120,7 +146,7 @@ async fn run_comparison(
 async fn classify_fault(
     rpc: &RpcClient,
     call: &FindStorageFault,
-    suspect_host: &NodeRecord,
+    suspect_host: &SuspectHost,
     healthy_host: &NodeRecord,
 ) -> Result<Option<OwnStorageFault>> {
     for _ in 0..OVERLAPPING_PROBE_COUNT {
@@ -129,7 +155,7 @@ async fn classify_fault(
             sleep(OVERLAP.start).await;
             timeout_at(start_time + OVERLAP.end, probe_storage(rpc, call, healthy_host)).await == Ok(Ok(None))
         };
-        let (fault, has_other_answer) = tokio::join!(probe_storage(rpc, call, suspect_host), probe_healthy_host);
+        let (fault, has_other_answer) = tokio::join!(suspect_host.probe_storage(rpc, call), probe_healthy_host);
         let Some(fault) = fault? else { return Ok(None) };
         if fault.is_cut_off {
             return Ok(Some(OwnStorageFault::CutOff));

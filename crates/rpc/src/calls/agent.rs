@@ -34,7 +34,7 @@ pub struct WriteTimeBarrier {
 define_call!(WriteTimeBarrier => ());
 
 /// Tests whether the agent's host reaches a quorum of log servers, and `page_servers`. Returns the failure, if any.
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct FindStorageFault {
     pub page_servers: BTreeSet<NodeName>,
 }

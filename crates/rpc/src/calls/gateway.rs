@@ -306,6 +306,14 @@ pub struct ProbeHostPath {
 }
 define_call!(ProbeHostPath => HostPath);
 
+/// Sends `probe` to the compute agent `node`, which the controller does not reach.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct RelayStorageProbe {
+    pub node: branchline_types::NodeName,
+    pub probe: super::agent::FindStorageFault,
+}
+define_call!(RelayStorageProbe => Option<super::agent::StorageFault>);
+
 /// From the worst to the best.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum HostPath {
