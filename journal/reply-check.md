@@ -36,6 +36,16 @@ Every running `READ COMMITTED` report now needs the catalog lease, so its earlie
 The messages alone cannot identify a temporary table: one for `pg_type` has only a hash. Hence the list of commands, outside which a commit
 ends the lease. The three parts of the catalogs are gone, because the boundary does not know what a statement has read.
 
+An independent test then found one missed change and four needless refusals:
+
+|Commit|Cause|Decision|
+|---|---|---|
+|`REVOKE ON LARGE OBJECT` left a stale `has_largeobject_privilege`|Its catalog has no cache, so the commit had no message|A command outside the lists ends the lease whenever its transaction has an XID|
+|`CREATE TEMPORARY TABLE (LIKE ... INCLUDING ALL)`|It generates `COMMENT` and `CREATE STATISTICS`, and the first keeps its lock on `pg_description` like a direct update|As subcommands, these are about relations. That lock is ignored|
+|A temporary table, and `ANALYZE` of a permanent one|The messages equal those of `ALTER TABLE` beside a temporary table, and PostgreSQL exports them only for a whole transaction|Still ends the lease|
+|`REFRESH MATERIALIZED VIEW CONCURRENTLY`|The same mixture. It creates its temporary tables through SPI, like DDL in a function that the view calls|Still ends the lease|
+|`TRUNCATE` that clears `indcheckxmin`|Its message equals that of an index that becomes valid|Still ends the lease, once for each such index|
+
 ## Reads without a query
 
 A simple expression of a volatile PL/pgSQL function takes a snapshot and passes no hook (bug 105). A list of name prefixes decided which

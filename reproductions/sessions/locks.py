@@ -3,7 +3,15 @@
 import random
 import time
 
-from reproductions.harness import assert_equal, assert_true, define_case, require_equal, run_query, run_statement, try_statement
+from reproductions.harness import (
+    assert_equal,
+    assert_true,
+    define_case,
+    require_equal,
+    run_query,
+    run_statement,
+    try_statement,
+)
 from reproductions.sessions.random_sessions import SEEDS
 from reproductions.support.databases import FAST_STORAGE_FLAGS
 from reproductions.support.sessions import Database

@@ -30,7 +30,9 @@ ROUTINE_STATEMENTS = (
     "DROP TABLE batch",
     "CREATE TEMPORARY TABLE totals ON COMMIT DROP AS TABLE items",
     "SELECT * INTO TEMPORARY totals FROM items",
+    "CREATE TEMPORARY TABLE new_events (LIKE events INCLUDING ALL)",
     "DISCARD ALL",
+    "INSERT INTO staging VALUES (-1); CHECKPOINT; DISCARD PLANS; DISCARD SEQUENCES",
     "SELECT lo_from_bytea(0, 'invoice')",
     "BEGIN; INSERT INTO staging VALUES (0); PREPARE TRANSACTION 'order'",
     "COMMIT PREPARED 'order'",
@@ -57,7 +59,7 @@ def check_reports_and_dump_span_swaps_beside_routine_work(context):
         WAIT_FUNCTION,
         CREATE_ITEMS,
         "CREATE TABLE staging (id serial PRIMARY KEY); CREATE TABLE events (id int, kind text)",
-        "CREATE STATISTICS ON id, kind FROM events",
+        "CREATE STATISTICS ON id, kind FROM events; COMMENT ON COLUMN events.id IS 'key'",
         "CREATE TABLE archive AS SELECT repeat('x', 1000) FROM generate_series(1, 1000)",
         cluster_flags=FAST_STORAGE_FLAGS,
         database_flags=("--set", "autovacuum_naptime=1"),
@@ -106,6 +108,8 @@ def check_reply_is_refused_after_ddl_beside_routine_work(context):
         ("DROP TABLE dropped", temporary_table, "COMMIT"),
         ("ALTER TYPE status ADD VALUE 'paid'", temporary_table, "COMMIT"),
         ("ALTER SEQUENCE numbers OWNED BY orders.id", temporary_table, "COMMIT"),
+        ("CREATE TABLE copied (LIKE orders INCLUDING ALL)", temporary_table, "COMMIT"),
+        ("COMMENT ON TYPE status IS 'state'", temporary_table, "COMMIT"),
         ("DO 'BEGIN GRANT SELECT ON orders TO clerk; END'", "ANALYZE orders", "COMMIT"),
         ("ALTER TABLE orders ENABLE ROW LEVEL SECURITY", "TRUNCATE staging", "COMMIT"),
         ("UPDATE pg_class SET relacl = NULL WHERE relname = 'orders'", "ANALYZE staging", "COMMIT"),
@@ -119,6 +123,44 @@ def check_reply_is_refused_after_ddl_beside_routine_work(context):
         path.touch()
         expected = "E:40001" if context.should_inject_fault else "D:1"
         assert_equal(f"first response after {change=}", client.receive_responses()[0], expected)
+
+
+def run_report_across_swap(context, database, query, statement):
+    """Return the first response to query, which continues after a swap and after statement on the new server."""
+    (client,), path = start_requests(context, database, database.reads_uri, [query])
+    database.require_swap()
+    run_query(database.writes_uri, statement)
+    path.touch()
+    return client.receive_responses()[0]
+
+
+@define_case(timeout_seconds=90)
+def check_revoked_large_object_privilege_is_not_reported_after_swap(context):
+    """Trigger: a swap before a REVOKE that invalidates no cache. Control: no swap."""
+    schema = "CREATE ROLE clerk; SELECT lo_create(77); GRANT ALL ON LARGE OBJECT 77 TO clerk"
+    database = Database(context, WAIT_FUNCTION, schema, cluster_flags=FAST_STORAGE_FLAGS)
+    query = "SELECT has_largeobject_privilege('clerk', 76 + {}, 'UPDATE')"
+    response = run_report_across_swap(context, database, query, "REVOKE ALL ON LARGE OBJECT 77 FROM clerk")
+    assert_equal("first response", response, "E:40001" if context.should_inject_fault else "D:f")
+
+
+@define_case(timeout_seconds=120)
+def check_reply_is_refused_after_routine_work_that_resembles_ddl(context):
+    """Trigger: a swap before each commit whose invalidation messages DDL could have sent. Control: no swap."""
+    # An index over a row that its transaction has updated gets `indcheckxmin`, which TRUNCATE clears.
+    schema = """CREATE MATERIALIZED VIEW totals AS SELECT 1 AS id; CREATE UNIQUE INDEX ON totals (id);
+        CREATE TABLE staging AS SELECT 1 AS id; UPDATE staging SET id = 2; CREATE INDEX ON staging (id)"""
+    database = Database(context, WAIT_FUNCTION, schema, cluster_flags=FAST_STORAGE_FLAGS)
+    expected = "E:40001" if context.should_inject_fault else "D:1"
+    for statement in (
+        "REFRESH MATERIALIZED VIEW CONCURRENTLY totals",
+        "CREATE TEMPORARY TABLE batch AS SELECT 1; INSERT INTO staging TABLE batch; ANALYZE staging",
+        "TRUNCATE staging",
+    ):
+        response = run_report_across_swap(context, database, "SELECT {}", statement)
+        assert_equal(f"first response after {statement=}", response, expected)
+    response = run_report_across_swap(context, database, "SELECT {}", "TRUNCATE staging")
+    assert_equal("first response after a second TRUNCATE", response, "D:1")
 
 
 def assert_no_reply_is_outdated(context, is_direct):

@@ -452,7 +452,7 @@ unsafe extern "C" fn process_utility(
         crate::history::record_statement(sys::PlannedStmt::utilityStmt.read_value(statement), context);
         let tag = sys::CreateCommandTag(sys::PlannedStmt::utilityStmt.read_value(statement));
         let command = borrow_text(sys::GetCommandTagName(tag));
-        release::catalog_changes::record_command(command);
+        release::catalog_changes::record_command(command, context == sys::PROCESS_UTILITY_SUBCOMMAND);
         if command.ends_with(b" PREPARED") {
             outcome::record_commit();
             release::replies::record_commit_start();

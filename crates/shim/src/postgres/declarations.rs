@@ -21,6 +21,7 @@ declare_postgres_interface! {
         CMD_DELETE: CmdType = 4;
         CMD_UPDATE: CmdType = 2;
         DatabaseRelationId: Oid = 1262;
+        DescriptionRelationId: Oid = 2609;
         FirstGenbkiObjectId: Oid = 10000;
         FrozenTransactionId: TransactionId = 2;
         GUC_ACTION_SAVE: GucAction = 2;

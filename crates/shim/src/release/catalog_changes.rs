@@ -1,7 +1,8 @@
 //! Decides which commits end the catalog lease of replaced servers, and so fail the statements that still run there.
 //!
 //! Every commit that invalidates a catalog cache does, with two exceptions that routine work needs: one that has changed
-//! only the statistics or the files of relations, and one that has changed only temporary relations.
+//! only the statistics or the files of relations, and one that has changed only temporary relations. A commit that
+//! mixes the two ends the lease, because its messages equal those of `ALTER TABLE` beside a temporary table.
 
 use std::cell::Cell;
 use std::ffi::{c_int, c_void};
@@ -30,7 +31,7 @@ pub fn install_callback() {
 }
 
 /// Runs before each utility `command`, also one in a function or in another command.
-pub fn record_command(command: &[u8]) {
+pub fn record_command(command: &[u8], is_subcommand: bool) {
     let scope = match command {
         b"COMMIT PREPARED" => {
             if get_server().get_granted_catalog_lease().get_state().may_have_prepared_change {
@@ -41,10 +42,13 @@ pub fn record_command(command: &[u8]) {
         b"ANALYZE" | b"LISTEN" | b"NOTIFY" | b"SET CONSTRAINTS" | b"TRUNCATE TABLE" | b"UNLISTEN" | b"VACUUM" => {
             DefinitionScope::Nothing
         }
+        b"CHECKPOINT" | b"DISCARD PLANS" | b"DISCARD SEQUENCES" | b"PREPARE TRANSACTION" => DefinitionScope::Nothing,
         _ if !may_have_effects(command) => DefinitionScope::Nothing,
         b"ALTER SEQUENCE" | b"ALTER TABLE" | b"CREATE INDEX" | b"CREATE SEQUENCE" | b"CREATE TABLE"
         | b"CREATE TABLE AS" | b"CREATE VIEW" | b"DISCARD ALL" | b"DISCARD TEMP" | b"DROP INDEX" | b"DROP SEQUENCE"
         | b"DROP TABLE" | b"DROP VIEW" | b"SELECT INTO" => DefinitionScope::Relations,
+        // `CREATE TABLE (LIKE ...)` and `ALTER TABLE` generate these for their own relation.
+        b"COMMENT" | b"CREATE STATISTICS" if is_subcommand => DefinitionScope::Relations,
         _ => DefinitionScope::Anything,
     };
     SCOPE.set(SCOPE.get().max(scope));
@@ -67,11 +71,15 @@ fn is_permanent(relation: sys::Oid) -> bool {
     }
 }
 
-/// A statement such as `UPDATE pg_class` keeps its lock, which DDL and `ANALYZE` do not.
+/// A statement such as `UPDATE pg_class` keeps its lock, which DDL and `ANALYZE` do not. `COMMENT` does, but
+/// only queries read `pg_description`, under their own snapshots.
 fn has_updated_catalog_directly() -> bool {
     // SAFETY: a transaction is open.
     let is_table = |relation| unsafe { sys::get_rel_relkind(relation) } as u8 == b'r';
-    list_write_locks().into_iter().any(|relation| relation < sys::FirstNormalObjectId && is_table(relation))
+    list_write_locks()
+        .into_iter()
+        .filter(|&relation| relation != sys::DescriptionRelationId)
+        .any(|relation| relation < sys::FirstNormalObjectId && is_table(relation))
 }
 
 /// The transaction is about to commit or to be prepared.
@@ -93,11 +101,10 @@ fn has_changed_catalogs() -> bool {
             }
         }
     }
-    if !has_statistics && !has_definitions && relations.is_empty() {
-        return false;
-    }
     let is_exempt = match SCOPE.get() {
+        // A change of a catalog without a cache, such as `pg_largeobject_metadata`, has no message.
         DefinitionScope::Anything => false,
+        _ if !has_statistics && !has_definitions && relations.is_empty() => return false,
         DefinitionScope::Nothing if !has_definitions => true,
         // Zero stands for all relations.
         _ => !relations.is_empty() && relations.iter().all(|&relation| relation != 0 && !is_permanent(relation)),
