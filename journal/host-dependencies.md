@@ -16,14 +16,17 @@ None of the rejected options was built.
 |Check at every start|A login to each database on the path of a restore|
 |List requirements on the primary, probe hosts separately, and compare in a pure function|Chosen. Swaps, drains, imports, placement and the alert share it|
 
-A host is accepted if it has what the catalog records, or exactly what the old server has. The first permits the return after a
-failover to a wrong host, and the second keeps an old mismatch from blocking patches. `--force` is routine for long transactions, so
+A host is accepted if it has exactly the old server's collation versions, so an old mismatch blocks no patch. At first the catalog's
+version was accepted too, to permit the return after a failover to a wrong host. But an index that was created or rebuilt meanwhile has
+the old server's order without any `REFRESH VERSION`, and accepted duplicates after that return. `--force` is routine for long transactions, so
 a collation change has its own flag.
 
 - A swap's probe starts an empty server and caches nothing, since a package upgrade changes libc without touching `postgres`.
 - A transaction that the swap waits for can create an extension. The shim counts the commits of DDL that can add a requirement, and the
   pause lists the catalogs again only if that count has changed. Counting all DDL would put that listing into every pause of a
   workload with temporary tables.
+- The first listing missed the output plugins of slots and the server's own `session_preload_libraries`, which are in no catalog, and
+  the count missed `COMMIT PREPARED`.
 - A collation counts as used without an index, so that a plain `CREATE INDEX` adds no requirement.
 
 ## Real builds

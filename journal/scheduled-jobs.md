@@ -28,6 +28,8 @@ workers from failing in a loop. It uses the shim's interception of libraries' im
 - A job's connection is recognized by a mark that its `connect` call leaves in shared memory. The first version parsed the Unix
   address with rustix, which refuses libpq's padded path, so such a transaction committed. The test of open transactions found it.
 - Pausing every dynamic worker would hang the client that launched one. The launcher is recorded in unused bits of `bgw_flags`.
+- `setval` takes effect without a commit, so a job that was open at the pause could still rewind a sequence. It now has the same check.
+- A session's worker recorded no version, so once its session had ended, its transaction survived `off` and `on`. Every worker now records it.
 
 ## Real extensions
 

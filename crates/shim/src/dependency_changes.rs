@@ -22,6 +22,9 @@ pub unsafe fn record_statement(statement: *mut sys::PlannedStmt, text: *const c_
     let text = unsafe {
         let tag = sys::CreateCommandTag(sys::PlannedStmt::utilityStmt.read_value(statement));
         let command = borrow_text(sys::GetCommandTagName(tag));
+        if command == b"COMMIT PREPARED" {
+            HAS_CHANGE.fetch_or(get_server().get_granted_catalog_lease().get_state().may_have_prepared_change, Relaxed);
+        }
         if !["CREATE", "ALTER", "DROP", "SELECT"].iter().any(|verb| command.starts_with(verb.as_bytes())) {
             return;
         }

@@ -79,8 +79,16 @@ impl Requirement {
         host.iter().find(|(dependency, _)| *dependency == self.dependency).map(|(_, version)| version)
     }
 
+    /// The server has sorted new index entries by its own version, whatever the catalog records.
+    fn get_required_version(&self) -> Option<&String> {
+        self.catalog_version.as_ref().map(|catalog_version| self.server_version.as_ref().unwrap_or(catalog_version))
+    }
+
     fn compare_version(&self, host_version: &HostVersion) -> Mismatch {
         match host_version {
+            Some(version) if self.get_required_version().is_some_and(|required| required != version) => {
+                Mismatch::CollationVersion
+            }
             Some(_) if self.catalog_version.is_none() || self.catalog_version == *host_version => Mismatch::None,
             _ if self.server_version == *host_version => Mismatch::Unchanged,
             Some(_) => Mismatch::CollationVersion,
@@ -90,7 +98,8 @@ impl Requirement {
 
     fn describe_mismatch(&self, host_version: &HostVersion) -> String {
         let Self { dependency, database, indexes, .. } = self;
-        let (Some(actual), Some(expected)) = (host_version, &self.catalog_version) else {
+        let required_version = self.get_required_version().filter(|&version| Some(version) != host_version.as_ref());
+        let (Some(actual), Some(expected)) = (host_version, required_version.or(self.catalog_version.as_ref())) else {
             return format!("lacks {dependency} (used in database {database:?})");
         };
         let indexes = if indexes.is_empty() { "none".to_owned() } else { indexes.join(", ") };
@@ -150,14 +159,15 @@ pub fn check_host(
 mod tests {
     use super::*;
 
-    /// The oracle: a switch is safe if the new host is as the catalog requires, or as the old one was.
+    /// The oracle: a switch is safe if the new host is as the old one was. The catalog decides only if it needs no
+    /// version, or if the old host lacked the dependency and so sorted nothing.
     #[test]
     fn only_new_mismatches_are_refused() {
         let versions = [None, Some("1".to_owned()), Some("2".to_owned()), Some("3".to_owned())];
         let dependency = Dependency::IcuLocale("en".into());
         for index in 0..64 {
             let [catalog, old, new] = [index % 4, index / 4 % 4, index / 16].map(|index| versions[index].clone());
-            let is_safe = new == old || (new.is_some() && catalog.iter().all(|version| new.as_ref() == Some(version)));
+            let is_safe = new == old || (new.is_some() && (catalog.is_none() || (old.is_none() && new == catalog)));
             let host = vec![(dependency.clone(), new.clone())];
             let requirements = [Requirement {
                 dependency: dependency.clone(),

@@ -123,6 +123,18 @@ async fn library_of_transaction_that_swap_waits_for_is_checked() {
 }
 
 #[tokio::test]
+async fn libraries_of_slots_and_server_settings_are_checked() {
+    let (cluster, installation) = (TestCluster::start().await, create_other_installation());
+    let libraries = ["auto_explain", "test_decoding"];
+    for library in libraries {
+        fs::remove_file(installation.path().join(format!("lib/{library}.so"))).unwrap();
+    }
+    cluster.create_database("shop", &["--set=wal_level=logical", "--set=session_preload_libraries=auto_explain"]).await;
+    cluster.run_sql("shop", "SELECT pg_create_logical_replication_slot('feed', 'test_decoding')").await;
+    expect_refusal(&cluster, &["swap", "shop", "--postgres", installation.path().to_str().unwrap()], &libraries).await;
+}
+
+#[tokio::test]
 async fn collation_version_changes_only_on_request() {
     let installation = create_other_installation();
     let cluster = start_with_other_host("2", installation.path()).await;
@@ -140,6 +152,9 @@ async fn collation_version_changes_only_on_request() {
     assert!(cluster.run_command(&["branch", "show", "shop"]).await.stdout.contains("public.labels_pkey"));
     // The old server has the mismatch too.
     cluster.run_json(&swap).await;
+    // The first host matches the catalog, but not the rebuilt index.
+    cluster.run_sql("shop", "REINDEX INDEX labels_pkey").await;
+    expect_refusal(&cluster, &["swap", "shop", "--to", "compute-agent-2"], &expected_parts).await;
     let repair = "REINDEX INDEX labels_pkey; ALTER COLLATION \"en-x-icu\" REFRESH VERSION;\n\\c sales\n\
         REINDEX INDEX towns_name_key; ALTER DATABASE sales REFRESH COLLATION VERSION";
     cluster.run_sql("shop", repair).await;

@@ -13,6 +13,9 @@ use crate::server_library::compile_server_library;
 
 const MODES: [&str; 3] = ["spi", "libpq", "dynamic"];
 const INSERT_RUN: &str = "INSERT INTO runs DEFAULT VALUES";
+const HAS_LOCK_WAITER: &str = "SELECT count(*) = 1 FROM pg_locks WHERE NOT granted";
+/// Returns once the transaction that waits for the advisory lock 1 has ended.
+const FINISH_LOCK_WAITER: &str = "SELECT pg_advisory_unlock(1); SELECT pg_advisory_lock(1)";
 
 /// Starts the database `shop`, whose job inserts a row into `runs` every 20 ms.
 async fn start_with_job() -> (TestCluster, TempDir) {
@@ -150,7 +153,7 @@ async fn transaction_that_was_open_during_pause_does_not_commit() {
     for (mode, connection) in MODES.map(|mode| (mode, "dbname=postgres")).into_iter().chain([("libpq", &*direct_uri)]) {
         lock_holder.batch_execute("SELECT pg_advisory_lock(1)").await.unwrap();
         configure_job(mode, connection, "INSERT INTO runs VALUES ('mistake'); SELECT pg_advisory_xact_lock(1)").await;
-        wait_for_sql(&cluster, "shop", "SELECT count(*) = 1 FROM pg_locks WHERE NOT granted").await;
+        wait_for_sql(&cluster, "shop", HAS_LOCK_WAITER).await;
         set_jobs(&cluster, "shop", "off").await;
         configure_job(mode, connection, INSERT_RUN).await;
         set_jobs(&cluster, "shop", "on").await;
@@ -158,6 +161,37 @@ async fn transaction_that_was_open_during_pause_does_not_commit() {
         wait_for_runs(&cluster, "shop", 2).await;
         assert_eq!(cluster.run_sql("shop", "SELECT count(label) FROM runs").await, "0", "{mode} {connection}");
     }
+}
+
+#[tokio::test]
+async fn transaction_that_was_open_during_pause_does_not_set_sequence() {
+    let (cluster, _directory) = start_with_job().await;
+    let lock_holder = cluster.connect_to_branch("shop").await;
+    lock_holder.batch_execute("CREATE SEQUENCE numbers START 100; SELECT pg_advisory_lock(1)").await.unwrap();
+    set_job_setting(&cluster, "statement", "SELECT pg_advisory_xact_lock(1); SELECT setval('numbers', 1)").await;
+    wait_for_sql(&cluster, "shop", HAS_LOCK_WAITER).await;
+    set_jobs(&cluster, "shop", "off").await;
+    lock_holder.batch_execute(FINISH_LOCK_WAITER).await.unwrap();
+    assert_eq!(cluster.run_sql("shop", "SELECT nextval('numbers')").await, "100");
+}
+
+#[tokio::test]
+async fn worker_that_outlasts_its_session_and_a_pause_does_not_commit() {
+    let (cluster, _directory) = start_with_job().await;
+    let (lock_holder, launcher) = (cluster.connect_to_branch("shop").await, cluster.connect_to_branch("shop").await);
+    lock_holder.batch_execute("SELECT pg_advisory_lock(1)").await.unwrap();
+    let launcher_pid: i32 = launcher.query_one("SELECT pg_backend_pid()", &[]).await.unwrap().get(0);
+    let launch_worker =
+        "SELECT run_in_worker($$SELECT pg_advisory_xact_lock(1); INSERT INTO runs VALUES ('mistake')$$)";
+    let end_launcher = async {
+        wait_for_sql(&cluster, "shop", HAS_LOCK_WAITER).await;
+        cluster.run_sql("shop", &format!("SELECT pg_terminate_backend({launcher_pid}, 60000)")).await
+    };
+    assert_eq!(tokio::join!(launcher.batch_execute(launch_worker), end_launcher).1, "t");
+    set_jobs(&cluster, "shop", "off").await;
+    set_jobs(&cluster, "shop", "on").await;
+    lock_holder.batch_execute(FINISH_LOCK_WAITER).await.unwrap();
+    assert_eq!(cluster.run_sql("shop", "SELECT count(label) FROM runs").await, "0");
 }
 
 #[tokio::test]

@@ -18,6 +18,10 @@ const MAX_LISTED_INDEX_COUNT: usize = 20;
 /// OID 4 is the `template0` of `initdb`.
 const DATABASES_QUERY: &str = "SELECT to_json(ARRAY(SELECT json_build_array(datname, ARRAY[datcollate, datctype]) \
     FROM pg_database WHERE datallowconn OR oid <> 4 ORDER BY oid))";
+/// The libraries that no catalog names. The agent's sessions override `session_preload_libraries`, so it is read from the files.
+const SERVER_LIBRARIES_QUERY: &str = r#"SELECT plugin::text FROM pg_replication_slots WHERE database = current_database()
+    UNION SELECT btrim(string_to_table(setting, ','), ' "') FROM pg_file_settings
+    WHERE lower(name) = 'session_preload_libraries' AND applied EXCEPT SELECT ''"#;
 
 #[derive(Deserialize)]
 struct Collation {
@@ -78,8 +82,8 @@ async fn add_database_locales(admin: &AdminSessions, requirements: &mut Vec<Requ
 
 async fn list_libraries(session: &Client, database: &CatalogText) -> Result<Vec<Requirement>> {
     let query = format!(
-        "SELECT json_build_array(ARRAY({}), current_setting('dynamic_library_path'), setting) \
-        FROM pg_config() WHERE name = 'PKGLIBDIR'",
+        "SELECT json_build_array(ARRAY(({}) UNION ({SERVER_LIBRARIES_QUERY}) ORDER BY 1), \
+        current_setting('dynamic_library_path'), setting) FROM pg_config() WHERE name = 'PKGLIBDIR'",
         build_library_query(FIRST_NORMAL_OID)
     );
     let (names, search_path, directory): (Vec<CatalogText>, CatalogText, CatalogText) =

@@ -31,6 +31,7 @@ pub static IMPORTS: &[Interception] = define_interceptions!(
 );
 
 const PAUSE_REASON: &str = "the branch's scheduled jobs are paused";
+const REFUSAL_REASON: &str = "the branch's scheduled jobs were paused during the transaction";
 const POLL_INTERVAL: libc::timespec = libc::timespec { tv_sec: 0, tv_nsec: 500_000_000 };
 /// A worker that has exited resumes only after its `bgw_restart_time`. This limit includes TimescaleDB's launcher, for which
 /// clients' statements wait as long as it exists.
@@ -83,11 +84,22 @@ pub fn check_job_commit() {
     let reason = if find_launcher().is_some_and(|launcher| launcher.is_read_only) {
         "the endpoint of the session that launched this worker is read-only"
     } else if is_scheduled_job() && !may_commit() {
-        "the branch's scheduled jobs were paused during the transaction"
+        REFUSAL_REASON
     } else {
         return;
     };
     raise_error(sys::ERROR, READ_ONLY_SQL_TRANSACTION, format!("cannot commit a write: {reason}"));
+}
+
+/// Runs before `setval`, whose effect a refused commit does not undo.
+pub fn check_job_setval() {
+    let is_admitted = || {
+        let jobs = get_server().get_routing().map(|routing| routing.get_scheduled_jobs()).unwrap_or_default();
+        jobs.is_enabled && [0, jobs.version].contains(&ADMITTED_VERSION.load(Relaxed))
+    };
+    if is_scheduled_job() && !is_admitted() {
+        raise_error(sys::ERROR, READ_ONLY_SQL_TRANSACTION, format!("cannot execute setval(): {REFUSAL_REASON}"));
+    }
 }
 
 /// Runs once the transaction is aborted, or durable on the quorum.
@@ -102,8 +114,9 @@ fn run_after_pause(call: Call) -> usize {
     call.run_original()
 }
 
+/// A session's worker records its admission too, because it can become a job during the transaction.
 fn is_paused() -> bool {
-    is_scheduled_job() && is_between_transactions() && !admit_transaction()
+    is_extension_process() && is_between_transactions() && !admit_transaction() && is_scheduled_job()
 }
 
 fn exit_process() -> ! {
