@@ -38,3 +38,10 @@ a collation change has its own flag.
 |Import from PostgreSQL 15.18|Exit code 3, with the version|
 
 CI replaces `ucol_getVersion` in a copy of the pinned installation. No second libc version was tried.
+
+## Logins that a lock blocks
+
+Each attempt of a swap logged in to every database, and gave up after 3 s. The blocked backend stayed, so a prepared
+`ALTER DATABASE ... RENAME` filled `max_connections` within a minute (`server_without_xids_is_restored_after_its_last_commit_and_swapped`).
+The agent now waits for such locks in `pg_locks` before it logs in. A database that a prepared transaction has locked keeps its last
+list, which is empty if this server has never read it. Refusing that swap would keep a server without XIDs from being replaced.

@@ -6,7 +6,7 @@ use std::time::Duration;
 use branchline_types::dependencies::{Dependency, Requirement};
 use branchline_types::{CatalogText, Error, Result, ResultExt};
 use serde::Deserialize;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 use tokio_postgres::Client;
 
 use super::host::{has_libc_locale, has_library};
@@ -14,6 +14,7 @@ use crate::admin::{AdminSessions, FIRST_NORMAL_OID, query_json};
 
 /// A client's lock on a catalog can block both the login and the queries.
 const DATABASE_TIMEOUT: Duration = Duration::from_secs(3);
+const LOCK_POLL_INTERVAL: Duration = Duration::from_millis(100);
 const MAX_LISTED_INDEX_COUNT: usize = 20;
 /// OID 4 is the `template0` of `initdb`.
 const DATABASES_QUERY: &str = "SELECT to_json(ARRAY(SELECT json_build_array(datname, ARRAY[datcollate, datctype]) \
@@ -48,11 +49,33 @@ async fn limit_duration<T>(listing: impl Future<Output = Result<T>>) -> Result<T
     timeout(DATABASE_TIMEOUT, listing).await.map_err(build_error)?
 }
 
-/// It also reads the databases that allow no connections.
-pub async fn list_requirements(admin: &AdminSessions) -> Result<Vec<Requirement>> {
+/// Waits until no lock would block a login to `database`, because an abandoned login keeps its connection slot until then.
+/// Returns false at once if a prepared transaction has locked the database itself, which can last for any time.
+async fn wait_until_unlocked(admin: &AdminSessions, database: &CatalogText) -> Result<bool> {
+    let query = format!(
+        "SELECT to_json(ARRAY(SELECT json_build_array(datname, locktype = 'object' AND pid IS NULL)
+        FROM pg_locks, pg_database WHERE mode = 'AccessExclusiveLock' AND CASE locktype
+            WHEN 'object' THEN classid = 'pg_database'::regclass AND objid = oid
+            WHEN 'relation' THEN database = oid AND relation < {FIRST_NORMAL_OID} END))"
+    );
+    let session = admin.open_session().await?;
+    loop {
+        let locks: Vec<(CatalogText, bool)> = query_json(&session, &query).await?;
+        match locks.into_iter().filter(|(name, _)| name == database).map(|(_, is_prepared)| is_prepared).max() {
+            Some(false) => sleep(LOCK_POLL_INTERVAL).await,
+            lock => return Ok(lock.is_none()),
+        }
+    }
+}
+
+/// It also reads the databases that allow no connections. One that a prepared transaction has locked keeps its entries of `previous`.
+pub async fn list_requirements(admin: &AdminSessions, previous: &[Requirement]) -> Result<Vec<Requirement>> {
     let mut requirements = Vec::new();
     for database in limit_duration(add_database_locales(admin, &mut requirements)).await? {
         let list_database = async {
+            if !wait_until_unlocked(admin, &database).await? {
+                return Ok(previous.iter().filter(|entry| entry.database == database.to_string()).cloned().collect());
+            }
             let Some(session) = admin.open_unfenced_session_in(&database).await? else { return Ok(Vec::new()) };
             Ok([list_libraries(&session, &database).await?, list_collations(&session, &database).await?].concat())
         };

@@ -37,7 +37,8 @@ pub struct RequirementTracker {
 impl RequirementTracker {
     pub async fn list_requirements(&self, server: &Server) -> Result<Vec<Requirement>> {
         let change_count = server.shared.get_dependency_change_count();
-        let requirements = catalogs::list_requirements(&server.admin).await?;
+        let (_, previous) = self.listing.lock().clone().unwrap_or_default();
+        let requirements = catalogs::list_requirements(&server.admin, &previous).await?;
         *self.listing.lock() = Some((change_count, requirements.clone()));
         Ok(requirements)
     }
