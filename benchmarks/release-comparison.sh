@@ -8,8 +8,8 @@ set +e
 write_rate=${WRITE_RATE:-12000}
 connection_count=${CONNECTION_COUNT:-1000}
 delayed_directory=$(mktemp -d)
-trap 'for directory in "$delayed_directory" "$BRANCHLINE_CLUSTER_DIR"; do
-  "$BRANCHLINE" cluster down --destroy --cluster-dir "$directory" &>/dev/null; done' EXIT
+trap '"$BRANCHLINE" cluster down --destroy --cluster-dir "$delayed_directory" &>/dev/null
+  "$BRANCHLINE" cluster down --destroy &>/dev/null' EXIT
 export -f run_orders
 
 # Arguments are a label, a timeout in seconds, and then those of `bench run`. Latencies and gaps are printed in ms.
@@ -25,10 +25,11 @@ run_step() {
       END { printf "longest transaction %.0f\n", max / 1000 }' "$timeline_path"
 }
 
-(
-  BRANCHLINE_CLUSTER_DIR=$delayed_directory
+start_delayed_cluster() {
   start_cluster --tls --link-delay 2ms && load_database shop 20MB --set max_connections=$((connection_count + 100))
-) &
+}
+
+BRANCHLINE_CLUSTER_DIR=$delayed_directory start_delayed_cluster &
 start_cluster --object-latency s3 && load_database shop "${SIZE:-1GB}"
 wait
 swap_command="$BRANCHLINE swap shop >/dev/null 2>&1"

@@ -2,6 +2,8 @@
 
 **Problem.** Many fixes since cb91853 add a check to a commit, a login or a swap, and one stopped warming from planning statements.
 
+## From cb91853 to 7d39a2b
+
 **Method.** cb91853 and 7d39a2b ran alternately, three times each, on one otherwise idle 32-core AMD EPYC virtual machine. Each run
 started a new cluster with `--object-latency s3`, loaded 1 GB of the order workload, and ran these through a gateway:
 
@@ -24,5 +26,51 @@ run_orders shop --write-rate 12000 --readers 8 --read-rate 3000 --warmup 3s --du
 |Reads at full speed after its start, s|1.47, 0.53, 0.53|0.49, 0.55, 1.10|
 |Longest pause of reads, ms|8.6, 7.5, 4.4|15.7, 12.0, 18.5|
 
-**Result.** Only the pause of reads at a restore is outside the noise: it doubled. No client saw an error. The runs are short, did not
+**Result.** Only the pause of reads at a restore is outside these runs' noise: it doubled, though it ranged from 5 to 16 ms for one build below.
+No client saw an error. The runs are short, did not
 verify the orders, and had no network delay, which would show added round trips. The other workloads were not run.
+
+## From 204a753 to 32ede1c
+
+These changes include [operations that the leader executes](operations.md), [CPU priorities](cpu-shares.md),
+[checks before a swap's switch](swap-readiness.md) and [flushes to the local disk](object-store-outages.md).
+
+**Method.** `benchmarks/release-comparison.sh` ran with each release build alternately, three times, on the same kind of machine. It has
+the three steps above, with controls of 4 s. Before them, a second cluster swaps once, with 1,000 writers at 2,000 TPS, 20 MB, TLS and
+`--link-delay 2ms`. After them, the object store's process is paused for 60 s at 12,000 TPS.
+
+|Measure|204a753|32ede1c|
+|---|---|---|
+|Peak TPS|35,272, 34,949, 33,821|32,008, 34,403, 31,261|
+|Its p99, ms|8.55, 8.58, 8.95|9.57, 9.67, 10.24|
+|Transaction p50 at 12,000 TPS with 200 writers, ms|1.58, 1.63, 1.65|1.54, 1.63, 1.73|
+|Three swaps: worst second, %|98.0, 97.9, 97.9|97.9, 96.6, 97.5|
+|Its control, %|98.8, 98.4, 98.3|98.3, 96.9, 98.9|
+|Three swaps: longest gap, ms|9.7, 10.1, 12.5|11.2, 26.4, 12.5|
+|Its control, ms|14.2, 14.8, 15.8|12.3, 26.8, 10.1|
+|Three swaps: longest transaction, ms|41, 47, 42|42, 52, 53|
+|Each of the nine swaps, s|2.95–3.05|2.78–3.13|
+|`restore`, s|0.35, 0.32, 0.40|0.46, 0.37, 0.37|
+|Reads at full speed after its start, s|0.55, 0.61, 0.63|0.66, 0.43, 0.65|
+|Longest pause of reads, ms|5.3, 15.8, 11.3|21.0, 14.7, 10.8|
+|p99 of writes around the restore, ms|4.08, 4.03, 4.07|4.68, 5.20, 5.43|
+|Its control, ms|5.66, 6.49, 6.28|6.23, 7.03, 7.19|
+|1,000 connections: worst second, %; controls 99.5–99.7|82.8, 93.4, 95.7|96.9, 96.9, 96.4|
+|Their longest transaction, ms|5,691, 1,840, 1,454|110, 108, 372|
+|Their longest gap, ms|25.4, 36.6, 40.3|23.9, 22.1, 29.0|
+|Their whole swap, s|10.54, 10.58, 10.53|2.68, 2.55, 3.28|
+|Their p50 before it, ms|8.51, 8.68, 8.89|8.92, 8.73, 9.42|
+|The relay's CPU time in that step, with the logins, s|88.2, 46.1, 44.2|21.3, 20.8, 24.4|
+|That step's duration, s|25, 23, 22|16, 16, 17|
+|Outage: mean TPS|7,973, 7,992, 7,937|12,000, 11,999, 12,000|
+|Outage: worst second, %; controls 99.4–99.7|17.3, 15.8, 16.8|96.9, 92.8, 97.4|
+|Outage: longest gap, ms|60.6, 61.1, 60.5|27.4, 61.2, 21.8|
+|Time for which the virtual CPUs waited for the host in the whole run, s|13.6, 4.4, 5.5|15.7, 4.9, 24.4|
+
+**Result.** The mean peak fell by 6%, and its p99 rose by 13%. Both were worse in each pair. The cause was not isolated. Servers now run
+5 nice values below their agent, and lower with more runnable backends than cores, so on one saturated machine the clients and the other
+nodes take CPU from backends that hold locks. But the two slow runs also waited longest for the host, and the shorter first step started
+the peak 16–18 s after the load instead of 23–26 s.
+
+The ranges of swaps and restores at 12,000 TPS overlap, apart from the p99 of writes around a restore. No client saw an error or a
+disconnect. The runs did not verify the orders, and ended 1 s after the outage, so they do not show the catching up.

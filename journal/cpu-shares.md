@@ -40,3 +40,6 @@ agent thread for each core, and the thread that lowers them competed with them a
 shares, and that thread runs at nice -20 if it may. In two further runs with another client, the slowest commit of the one database
 outside the storm went from 4.6 s to 0.5 and 0.8 s. The other 99 still paused for up to 4.4 and 7.5 s, and an agent again
 missed its probes in one run.
+
+**Possible cost.** With all nodes and clients on one idle 32-core machine, [a build with these priorities](cost-of-fixes.md#from-204a753-to-32ede1c)
+peaked at 32,008, 34,403 and 31,261 TPS, against 35,272, 34,949 and 33,821. It has other changes too, and was not run without the priorities.

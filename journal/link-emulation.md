@@ -42,6 +42,10 @@ The event loop gets cheaper with load, because a wake-up then serves several mes
 expected to gain most, but it adds a wake-up when few messages are in transit, and a busy loop batches without it. The relay
 runs one thread for each six cores. Latencies were dominated by the machine's other load, so the accuracy was not compared.
 
+On [an idle 32-core machine](cost-of-fixes.md#from-204a753-to-32ede1c), through 1,000 logins, 2,000 TPS and a swap with TLS and 2 ms links, the
+event loop averaged 1.3, 1.3 and 1.4 cores, and the threads 3.5, 2.0 and 2.0. The older build's swap was longer, so logins were a smaller
+part of its time. The transactions' p50 was 8.7–9.4 ms with the event loop, and 8.5–8.9 ms with threads.
+
 ## What it does not show
 
 - The relay acknowledges bytes at once, so a sender's `TCP_INFO` shows no delay, and there is no slow start or loss.

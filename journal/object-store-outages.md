@@ -34,5 +34,12 @@ Each row is one run, and the new code was a development build.
 |With the spool|Compressible|150 s|97.9%|9.6 MB/s|33 MB|20 s at 19 MB/s|
 |With the spool|Random hexadecimal|120 s|98.4%|14.3 MB/s|2.0 GB|About 55 s at 19 MB/s|
 
-All rows were present. The only limit that the agent logged was the archive's, so the slow intervals are probably the machine's. That needs a
-run on an idle one.
+All rows were present. The only limit that the agent logged was the archive's, so the slow intervals are probably the machine's.
+
+Release builds then ran the order workload at 12,000 TPS on [an idle 32-core machine](cost-of-fixes.md#from-204a753-to-32ede1c), with the store's
+process paused for 60 s. Catching up was not measured.
+
+|Build|Mean TPS|Worst second, %|Longest gap, ms|
+|---|---|---|---|
+|204a753|7,973, 7,992, 7,937; about 2,700 after 40 s|17.3, 15.8, 16.8|61, 61, 61|
+|32ede1c|12,000, 11,999, 12,000|96.9, 92.8, 97.4|27, 61, 22|

@@ -60,4 +60,6 @@ machine, so only the ratios mean something. The later build also has other new s
 
 The last row is the price of the design: the restore waits for an election. So a leader that also fails its successor's probes is replaced after 1 s instead of 2 s.
 
+On [an idle machine](cost-of-fixes.md#from-204a753-to-32ede1c) at 12,000 TPS, `--route reads` took 0.46, 0.37 and 0.37 s, against 0.35, 0.32 and 0.40 s for 204a753.
+
 **Tests.** `endpoints/operations`, and the cases of `endpoints/moves` that run commands during a move.

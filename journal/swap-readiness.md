@@ -52,9 +52,16 @@ pacing gains. All have TLS and one page server. Times run from the swap's start.
 With 1,000 connections the swap took 78, 40 and 36 s instead of 12 s. Two other clusters shared the cores in the first of these runs.
 The command reported longest waits of 0.58, 1.07 and 0.94 s, which exclude the statement's own execution.
 
+Release builds on [an idle 32-core machine](cost-of-fixes.md#from-204a753-to-32ede1c), with 1,000 connections, 2,000 TPS, TLS and 2 ms links, had no errors:
+
+|Build|Worst second, %|Longest transaction, s|Whole swap, s|
+|---|---|---|---|
+|204a753|82.8, 93.4, 95.7|5.69, 1.84, 1.45|10.5, 10.6, 10.5|
+|32ede1c|96.9, 96.9, 96.4|0.11, 0.11, 0.37|2.7, 2.6, 3.3|
+
 ## What remains
 
-In the last run, all 122 statements over 1 s ended in the 3 s after the switch. Idle sessions restore their state at once then, and the
+In the last run on three cores, all 122 statements over 1 s ended in the 3 s after the switch. Idle sessions restore their state at once then, and the
 old backends exit, here on the same three cores. We did not separate those two costs.
 
 Once, with 380 busy connections and five clusters on those cores, a promotion exceeded its 4 s and the old server restarted. The same
