@@ -9,7 +9,8 @@ write_rate=${WRITE_RATE:-12000}
 connection_count=${CONNECTION_COUNT:-1000}
 delayed_directory=$(mktemp -d)
 trap '"$BRANCHLINE" cluster down --destroy --cluster-dir "$delayed_directory" &>/dev/null
-  "$BRANCHLINE" cluster down --destroy &>/dev/null' EXIT
+  "$BRANCHLINE" cluster down --destroy &>/dev/null
+  rm -rf "$delayed_directory" "$BRANCHLINE_CLUSTER_DIR"' EXIT
 export -f run_orders
 
 # Arguments are a label, a timeout in seconds, and then those of `bench run`. Latencies and gaps are printed in ms.
