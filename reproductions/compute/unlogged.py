@@ -12,6 +12,7 @@ from reproductions.harness import (
     assert_equal,
     assert_true,
     define_case,
+    find_paths,
     format_time,
     require_condition,
     require_equal,
@@ -316,7 +317,7 @@ def check_unlogged_rows_survive_temporary_not_found_answers(context):
     run_query(uri, "ALTER TABLE orders SET UNLOGGED")
     bucket_directory, hidden_path = cluster.get_data_directory("object-store-1"), cluster.directory / "hidden"
     cluster.require_command("cluster", "down")
-    [snapshot_directory] = bucket_directory.rglob("unlogged")
+    [snapshot_directory] = find_paths(bucket_directory, "**/unlogged")
     if context.should_inject_fault:
         snapshot_directory.rename(hidden_path)
     cluster.require_command("cluster", "up")

@@ -10,6 +10,7 @@ from reproductions.harness import (
     assert_equal,
     assert_true,
     define_case,
+    find_paths,
     kill_processes,
     require_condition,
     require_equal,
@@ -134,7 +135,7 @@ def check_first_commits_after_a_restore_survive_the_loss_of_etcd(context):
 
 
 def count_archived_branches(cluster):
-    return len(list(cluster.get_data_directory("object-store-1").rglob("wal")))
+    return len(list(find_paths(cluster.get_data_directory("object-store-1"), "**/wal")))
 
 
 def start_backup_proxy(cluster):
@@ -268,7 +269,7 @@ def insert_and_archive(cluster, uri):
     [(lsn,)] = run_query(uri, "SELECT (pg_current_wal_flush_lsn() - '0/0')::bigint")
 
     def is_archived():
-        paths = cluster.get_data_directory("object-store-1").rglob("wal/" + "?" * 16 + "-" + "?" * 16)
+        paths = find_paths(cluster.get_data_directory("object-store-1"), "**/wal/" + "?" * 16 + "-" + "?" * 16)
         return any(int(path.name[:16], 16) >= lsn for path in paths)
 
     require_condition(wait_until(is_archived, 60), f"the WAL up to lsn={lsn} was not archived")

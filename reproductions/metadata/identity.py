@@ -19,6 +19,7 @@ from reproductions.harness import (
     assert_equal,
     assert_true,
     define_case,
+    find_paths,
     is_running,
     kill_processes,
     require_condition,
@@ -180,7 +181,7 @@ def stop_cluster_and_copy_bucket(cluster):
 
 
 def list_objects(bucket):
-    return set(bucket.glob("databases/**/*")) | set(bucket.glob("metadata/*"))
+    return set(find_paths(bucket, "databases/**/*")) | set(bucket.glob("metadata/*"))
 
 
 @define_case(timeout_seconds=200)
@@ -241,7 +242,7 @@ def check_move_of_bucket_omits_no_upload_from_before_the_controllers_start(conte
                 cluster.start_node(name)
 
     def list_omitted_objects():
-        paths = [path.relative_to(buckets / "branchline") for path in buckets.glob("branchline/**/layers/*")]
+        paths = [path.relative_to(buckets / "branchline") for path in find_paths(buckets, "branchline/**/layers/*")]
         return [path.name for path in paths if not (buckets / "staging" / path).exists()]
 
     def has_refused_flush():
@@ -991,7 +992,7 @@ def check_controller_on_a_copy_of_the_bucket_verifies_no_log_server(context):
     kill_nodes_together(cluster, cluster.list_nodes(*SERVICE_ROLES))
     cluster.require_command("cluster", "up")
     bucket, copy = cluster.get_data_directory("object-store-1") / "objects", cluster.directory / "copy"
-    paths = [path.relative_to(copy) for pattern in ("**/wal/*", "*/metadata/*") for path in copy.glob(pattern)]
+    paths = [path.relative_to(copy) for pattern in ("**/wal/*", "*/metadata/*") for path in find_paths(copy, pattern)]
     only_in_copy = collections.Counter(path.parent.name for path in paths if not (bucket / path).exists())
     detail = f"{is_recycled=} {faults=} {only_in_copy=}"
     assert_equal(f"rows with the correct address, after {detail}", wait_for_query(uri, COUNT_ORDERS, 45), [(2000,)])

@@ -18,6 +18,7 @@ from reproductions.harness import (
     assert_equal,
     assert_true,
     define_case,
+    find_paths,
     require_condition,
     require_equal,
     run_query,
@@ -73,7 +74,7 @@ def check_flush_completes_on_slow_link(context):
     cluster.require_command("cluster", "up", "--link-bandwidth", "1365kB" if context.should_inject_fault else "8MB")
 
     def count_layer_bytes():
-        return sum(path.stat().st_size for path in directory.glob("objects/branchline/**/*.layer/*/part.*"))
+        return sum(path.stat().st_size for path in find_paths(directory, "objects/branchline/**/*.layer/*/part.*"))
 
     initial_bytes = count_layer_bytes()
     require_condition(initial_bytes < 220e6, f"initial_bytes={initial_bytes} were flushed before the link was slowed")

@@ -1,6 +1,6 @@
 """Commits while the object store, or only the metadata backup, is unavailable."""
 
-from reproductions.harness import assert_equal, assert_true, define_case, run_query, try_query, wait_until
+from reproductions.harness import assert_equal, assert_true, define_case, find_paths, run_query, try_query, wait_until
 from reproductions.support.databases import COUNT_ORDERS, FAST_ARCHIVING, INSERT_ORDERS, start_database, wait_for_query
 from reproductions.support.disasters import (
     FAILING_BACKUPS,
@@ -49,7 +49,7 @@ def check_ingest_continues_without_the_object_store(context):
     assert_equal("rows during the outage", rows, [(60000,)])
     cluster.require_command("cluster", "up")
     directory = cluster.get_data_directory("page-server-1")
-    assert_true(wait_until(lambda: not list(directory.glob("**/spool/*")), 90), "the spool is not uploaded")
+    assert_true(wait_until(lambda: not find_paths(directory, "**/spool/*"), 90), "the spool is not uploaded")
     cluster.require_command("gc", "shop")
     erase_nodes_together(cluster, cluster.list_nodes("page-server", "compute-agent"))
     cluster.require_command("cluster", "up")
