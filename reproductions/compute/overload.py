@@ -66,12 +66,16 @@ class Tenants:
 @define_case(timeout_seconds=180)
 def check_busy_tenant_replaces_no_server(context):
     """Trigger: 150 backends of one database compete for the only core of both compute hosts. Control: they are idle."""
+    cores = os.sched_getaffinity(0)
+    # An agent derives a server's share from the cores that it had at its start.
+    os.sched_setaffinity(0, sorted(cores)[-4:])
     cluster = context.start_cluster(*FAST_STORAGE_FLAGS, "--compute-agents", 2)
+    os.sched_setaffinity(0, cores)
     tenants = Tenants(context, cluster, 4)
     busy_name, *neighbor_names = tenants.uris
     connections = [context.open_connection(tenants.uris[busy_name]) for _ in range(150)]
     backends = [psutil.Process(connection.info.backend_pid) for connection in connections]
-    confine_processes(cluster.list_processes(*cluster.list_nodes("compute-agent")), max(os.sched_getaffinity(0)))
+    confine_processes(cluster.list_processes(*cluster.list_nodes("compute-agent")), max(cores))
     busy_connections = connections if context.should_inject_fault else []
     queries = [start_thread(try_statement, connection, BUSY_QUERY) for connection in busy_connections]
     try:
