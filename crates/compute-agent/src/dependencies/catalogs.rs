@@ -16,9 +16,9 @@ use crate::admin::{AdminSessions, FIRST_NORMAL_OID, query_json};
 const DATABASE_TIMEOUT: Duration = Duration::from_secs(3);
 const LOCK_POLL_INTERVAL: Duration = Duration::from_millis(100);
 const MAX_LISTED_INDEX_COUNT: usize = 20;
-/// OID 4 is the `template0` of `initdb`.
+/// OID 4 is the `template0` of `initdb`. The limit -2 marks a database whose `DROP` has begun.
 const DATABASES_QUERY: &str = "SELECT to_json(ARRAY(SELECT json_build_array(datname, ARRAY[datcollate, datctype]) \
-    FROM pg_database WHERE datallowconn OR oid <> 4 ORDER BY oid))";
+    FROM pg_database WHERE (datallowconn OR oid <> 4) AND datconnlimit <> -2 ORDER BY oid))";
 /// The libraries that no catalog names. The agent's sessions override `session_preload_libraries`, so it is read from the files.
 const SERVER_LIBRARIES_QUERY: &str = r#"SELECT plugin::text FROM pg_replication_slots WHERE database = current_database()
     UNION SELECT btrim(string_to_table(setting, ','), ' "') FROM pg_file_settings
@@ -68,12 +68,14 @@ async fn wait_until_unlocked(admin: &AdminSessions, database: &CatalogText) -> R
     }
 }
 
-/// It also reads the databases that allow no connections. One that a prepared transaction has locked keeps its entries of `previous`.
-pub async fn list_requirements(admin: &AdminSessions, previous: &[Requirement]) -> Result<Vec<Requirement>> {
-    let mut requirements = Vec::new();
+/// It also reads the databases that allow no connections. One that a prepared transaction has locked keeps its entries
+/// of `previous`. The second result is false in that case.
+pub async fn list_requirements(admin: &AdminSessions, previous: &[Requirement]) -> Result<(Vec<Requirement>, bool)> {
+    let (mut requirements, mut is_complete) = (Vec::new(), true);
     for database in limit_duration(add_database_locales(admin, &mut requirements)).await? {
         let list_database = async {
             if !wait_until_unlocked(admin, &database).await? {
+                is_complete = false;
                 return Ok(previous.iter().filter(|entry| entry.database == database.to_string()).cloned().collect());
             }
             let Some(session) = admin.open_unfenced_session_in(&database).await? else { return Ok(Vec::new()) };
@@ -83,7 +85,7 @@ pub async fn list_requirements(admin: &AdminSessions, previous: &[Requirement]) 
         requirements
             .extend(result.add_context(|| format!("listing the libraries and collations of database {database}"))?);
     }
-    Ok(requirements)
+    Ok((requirements, is_complete))
 }
 
 /// Returns the databases whose locales the server has. The others refuse every login.

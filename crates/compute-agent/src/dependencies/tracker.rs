@@ -36,11 +36,16 @@ pub struct RequirementTracker {
 
 impl RequirementTracker {
     pub async fn list_requirements(&self, server: &Server) -> Result<Vec<Requirement>> {
+        Ok(self.refresh_listing(server).await?.0)
+    }
+
+    /// Also returns whether every database was readable.
+    async fn refresh_listing(&self, server: &Server) -> Result<(Vec<Requirement>, bool)> {
         let change_count = server.shared.get_dependency_change_count();
         let (_, previous) = self.listing.lock().clone().unwrap_or_default();
-        let requirements = catalogs::list_requirements(&server.admin, &previous).await?;
+        let (requirements, is_complete) = catalogs::list_requirements(&server.admin, &previous).await?;
         *self.listing.lock() = Some((change_count, requirements.clone()));
-        Ok(requirements)
+        Ok((requirements, is_complete))
     }
 
     /// Returns `Refused` unless `replacement` may take over from `server`. While no transaction changes the requirements, a
@@ -80,7 +85,10 @@ impl RequirementTracker {
 
 /// Returns whether the branch has any requirement.
 async fn record_requirements(records: &Records, branch: &BranchRecord, server: &Server) -> Result<bool> {
-    let mut requirements = server.requirements.list_requirements(server).await?;
+    let (mut requirements, is_complete) = server.requirements.refresh_listing(server).await?;
+    if !is_complete {
+        return Err(Error::unavailable("a prepared transaction has locked a database"));
+    }
     // Many databases can have the same requirement, and placement needs only one of them.
     if requirements.len() > MAX_RECORDED_COUNT {
         let get_key = |requirement: &Requirement| (requirement.dependency.clone(), requirement.catalog_version.clone());

@@ -95,7 +95,7 @@ impl HotSetPublisher<'_> {
                 continue;
             }
             checked_access_count += new_access_count;
-            // This check can fall inside a burst of accesses, whose remainder must be published however small it is.
+            // This check can fall inside a burst, so the next one needs only one access.
             min_access_count = if new_access_count >= MIN_ACCESS_COUNT { 1 } else { MIN_ACCESS_COUNT };
             interval = match self.publish_if_changed(&mut published).await {
                 Ok(true) => MIN_PUBLICATION_INTERVAL,
