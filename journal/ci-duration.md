@@ -1,6 +1,27 @@
 # The duration of CI
 
-The aim is 15 minutes on an idle 32-core machine, builds included. That is not shown: every figure here is from one run
+The aim is 20 minutes on an idle 32-core machine, builds included. It is missed.
+
+## One pool
+
+The Rust cluster tests, eight at a time, and the fault suite, 12 at a time, ran one after the other, and CI took 36 minutes. The
+guess was that these tests mostly wait, so that one pool of 24 would need 11 minutes. `crates/branchline/tests/faults.rs` presents
+each case to nextest, which starts the longest tests first.
+
+|One run on 32 virtual cores|Result|
+|---|---|
+|The three concurrent builds, with the dependencies of two already built|6.7 minutes|
+|1,628 tests in a pool of 24, with at most 10 Rust cluster tests|23 minutes, with a few other tests and one build beside them|
+|Idle CPU in samples of that run|2-24%. System time was 36-47%|
+
+So the pool is bound by CPU, and replacing sleeps would gain little: the fault suite's constant sleeps add up to 18 minutes of
+one slot. In one profile MinIO and etcd took 17% of the CPU. One case timed out, because swaps pace themselves by free CPU, and now
+runs alone. The pool was then cut to 20 for slack, and was not timed again. Not tried: a shared object store, a cached `initdb`, and
+unoptimized test builds of the controller and the agent.
+
+## Earlier changes
+
+Every figure below is from one run
 at a load average between 90 and 270, so CPU seconds say more than elapsed time.
 
 |Test binary|Tests|Elapsed|CPU|Slowest test|

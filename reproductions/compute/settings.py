@@ -331,7 +331,7 @@ def check_restore_succeeds_with_synchronous_replica(context):
 
 @define_case(timeout_seconds=90)
 def check_restore_reports_ignored_setting(context):
-    """Known bug 15. Trigger: a preloaded library is missing when the restored server starts. Control: it exists."""
+    """Trigger: a preloaded library is missing when the restored server starts. Control: it exists."""
     shop = Shop(context)
     library_path = shop.cluster.directory / "auto_explain.so"
     shutil.copy(Path(run_postgres_program("pg_config", "--pkglibdir").strip(), library_path.name), library_path)

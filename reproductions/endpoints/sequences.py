@@ -504,7 +504,7 @@ def check_sequence_continues_after_two_moves(context):
 
 @define_case(timeout_seconds=120)
 def check_sequence_continues_after_setval_races_nextval(context):
-    """Known bug 64. Trigger: each of 20 sequences is set back while another session takes values from it.
+    """Trigger: each of 20 sequences is set back while another session takes values from it.
 
     Control: each is set back after that session has finished.
     """

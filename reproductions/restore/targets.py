@@ -160,7 +160,7 @@ def check_restore_has_alter_system_before_target(context):
 
 @define_case(timeout_seconds=170)
 def check_restore_succeeds_while_shared_catalog_is_locked(context):
-    """Known bug 26. Trigger: an open transaction holds `LOCK pg_authid`. Control: it locks a table."""
+    """Trigger: an open transaction holds `LOCK pg_authid`. Control: it locks a table."""
     shop = Shop(context)
     shop.run_writes(CREATE_ORDERS)
     mistake = context.open_connection(shop.writes_uri)
@@ -172,7 +172,7 @@ def check_restore_succeeds_while_shared_catalog_is_locked(context):
 
 @define_case(timeout_seconds=170)
 def check_restore_succeeds_after_superuser_loses_login(context):
-    """Known bug 72. Trigger: `ALTER ROLE postgres NOLOGIN`, a common hardening step. Control: another role."""
+    """Trigger: `ALTER ROLE postgres NOLOGIN`, a common hardening step. Control: another role."""
     shop = Shop(context)
     shop.run_writes(CREATE_ORDERS, "CREATE ROLE dba SUPERUSER LOGIN PASSWORD 'secret'", "CREATE ROLE unused LOGIN")
     result = try_query(shop.writes_uri, f"ALTER ROLE {'postgres' if context.should_inject_fault else 'unused'} NOLOGIN")
