@@ -6,15 +6,15 @@ use branchline_metadata::records::*;
 use branchline_metadata::{RecordKey, Transaction, Versioned, pins};
 use branchline_types::{BranchId, Error, Result, ScheduledJobs, Timestamp};
 
-use crate::api::{CreateBranch, MAIN_BRANCH, Target, WRITES_BRANCH};
+use crate::api::{CreateBranch, MAIN_BRANCH, Target, Token, WRITES_BRANCH};
 use crate::controller::Controller;
+use crate::limits::{MAX_TTL_SECONDS, validate_cache_bytes};
 use crate::records::ReplacedLoginsRecord;
 use crate::request::RequestId;
 use crate::sources::{self, ResolvedSource};
-use crate::tokens::{self, Caller};
+use crate::tokens::{self, Caller, TokenRecord};
 use crate::{computes, names};
 
-pub const MAX_TTL_SECONDS: u64 = 3650 * 86_400;
 /// Keeps a branch record far below etcd's limit on the size of a request.
 const MAX_ANCESTOR_COUNT: usize = 1000;
 
@@ -62,7 +62,7 @@ pub async fn build_creation_from_source(
     if owner.is_some() && options.allow_outbound {
         return Err(Error::refused("only an admin token can create a branch with --allow-outbound"));
     }
-    options.cache_bytes.map(crate::databases::validate_cache_bytes).transpose()?;
+    options.cache_bytes.map(validate_cache_bytes).transpose()?;
     let id = BranchId::new(database.id, rand::random());
     let (reservation, source) = tokio::join!(reserve_name(controller, database, &options.name, id), source);
     let mut transaction = reservation?;
@@ -229,4 +229,38 @@ pub fn delete_branch_records(transaction: Transaction, prefix: &impl RecordKey) 
         .delete_records::<RepairRecord>(prefix)
         .delete_records::<RequirementsRecord>(prefix)
         .delete_records::<ComputeRecord>(prefix)
+}
+
+/// Returns the transaction that creates a branch within the limits of the caller's token.
+pub async fn build_limited_creation(
+    controller: &Controller,
+    caller: &Caller,
+    database: &DatabaseRecord,
+    options: &CreateBranch,
+) -> Result<(Transaction, BranchId)> {
+    let Some(Token { name, max_branch_count, max_branch_ttl_seconds, .. }) = caller.get_limited_token() else {
+        return build_creation(controller, database, options, None).await;
+    };
+    if let Some((ttl, max_ttl)) =
+        options.ttl_seconds.zip(*max_branch_ttl_seconds).filter(|(ttl, max_ttl)| ttl > max_ttl)
+    {
+        return Err(Error::refused(format!("token {name} allows a TTL of at most {max_ttl} s, not {ttl} s")));
+    }
+    let options = CreateBranch { ttl_seconds: options.ttl_seconds.or(*max_branch_ttl_seconds), ..options.clone() };
+    let (transaction, id) = build_creation(controller, database, &options, Some(name.clone())).await?;
+    let Some(max_count) = *max_branch_count else { return Ok((transaction, id)) };
+    // Each creation rewrites the token's record, so concurrent ones conflict and count again.
+    let record = controller.metadata.get_required::<TokenRecord>(name).await?;
+    let branches = controller.metadata.list_records::<BranchRecord>(&()).await?;
+    let mut deleted_databases = controller.metadata.list_records::<DatabaseRecord>(&()).await?;
+    deleted_databases.retain(|database| database.deleted_at.is_some());
+    let owned = (branches.iter())
+        .filter(|branch| branch.owner.as_ref() == Some(name) && branch.deleted_at.is_none())
+        .filter(|branch| deleted_databases.iter().all(|database| database.id != branch.id.get_database()));
+    if owned.count() >= max_count as usize {
+        return Err(Error::refused(format!(
+            "token {name} has reached its limit of {max_count} branches; delete one first"
+        )));
+    }
+    Ok((transaction.require_unchanged(&record).put_record(&record.value), id))
 }

@@ -15,18 +15,26 @@ use branchline_types::{BranchId, Error, NodeName, Result, ResultExt, Timestamp};
 use tokio::time::{Interval, MissedTickBehavior};
 
 use crate::Config;
+use crate::api::SwapSummary;
 use crate::clock::ClusterClock;
-use crate::endpoint_transfer::TimelineSwap;
-use crate::liveness::Observer;
-use crate::operations::OperationRecord;
-use crate::placement::{RecentFaults, Reservations};
+use crate::liveness::{Liveness, NodeEvidence, Observations, decide_liveness};
+use crate::operation_records::OperationRecord;
+use crate::recent_faults::RecentFaults;
 use crate::records::PurgeRecord;
+use crate::reservations::Reservations;
 
 pub const RETRY_DELAY: Duration = Duration::from_millis(50);
 const CLOCK_TIMEOUT: Duration = Duration::from_secs(1);
 /// Spreads the etcd requests of hundreds of simultaneous starts. Agents start the servers more slowly than this.
 const TEST_ASSIGNMENT_INTERVAL: Duration = Duration::from_millis(5);
 const MAX_QUEUED_TIMELINE_SWAPS: usize = 256;
+
+/// A swap that has begun. The leader runs both the swaps and the moves that report them.
+#[derive(Clone)]
+pub struct TimelineSwap {
+    pub branch: BranchId,
+    pub summary: tokio::sync::watch::Receiver<Option<SwapSummary>>,
+}
 
 /// The caches guide placement and reconciliation. Answers to users come from linearizable reads.
 pub struct Controller {
@@ -37,7 +45,7 @@ pub struct Controller {
     pub clock: ClusterClock,
     pub reservations: Reservations,
     pub recent_faults: RecentFaults,
-    pub observer: Observer,
+    pub observations: Observations,
     pub timeline_swaps: tokio::sync::broadcast::Sender<TimelineSwap>,
     pub test_assignment_pacer: tokio::sync::Mutex<Interval>,
     pub nodes: TableCache<NodeRecord>,
@@ -64,7 +72,7 @@ impl Controller {
             clock: ClusterClock::default(),
             reservations: Reservations::default(),
             recent_faults: RecentFaults::default(),
-            observer: Observer::default(),
+            observations: Observations::default(),
             timeline_swaps: tokio::sync::broadcast::Sender::new(MAX_QUEUED_TIMELINE_SWAPS),
             test_assignment_pacer: test_assignment_pacer.into(),
             nodes: log.get_nodes().clone(),
@@ -94,6 +102,24 @@ impl Controller {
     /// Waits briefly for the first probes, before which only the local clock is known.
     pub async fn wait_for_clocks(&self) -> Result<Timestamp> {
         retry_until_timeout(CLOCK_TIMEOUT, || async { self.get_cleanup_time() }).await
+    }
+
+    pub fn get_node_evidence(&self, name: &NodeName) -> NodeEvidence {
+        match self.nodes.get_record(name) {
+            // A record that cannot be decoded is not probed, so only its servers' leases can tell.
+            None if self.nodes.require_complete(name).is_err() => NodeEvidence::Silent(Duration::ZERO),
+            None => NodeEvidence::Unregistered,
+            Some(node) if node.is_reachable => NodeEvidence::Answers,
+            Some(_) => NodeEvidence::Silent(self.clock.get_silence_duration(name)),
+        }
+    }
+
+    pub fn get_liveness(&self, name: &NodeName) -> Liveness {
+        decide_liveness(self.get_node_evidence(name), None)
+    }
+
+    pub fn is_reachable(&self, name: &NodeName) -> bool {
+        self.get_liveness(name) == Liveness::Alive
     }
 
     pub fn has_endpoint(&self, branch: BranchId) -> bool {

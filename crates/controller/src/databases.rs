@@ -14,6 +14,7 @@ use branchline_types::{
 
 use crate::api::{CreateDatabase, MAIN_BRANCH, UpdateDatabase};
 use crate::controller::Controller;
+use crate::limits::{MAX_SHARD_COUNT, check_range, validate_cache_bytes};
 use crate::placement::{self, Candidates, Priority};
 use crate::records::{CreationRecord, HorizonAdvanceRecord, PurgeRecord};
 use crate::request::RequestId;
@@ -22,24 +23,10 @@ use crate::{computes, names, passwords, splits};
 const DEFAULT_RETENTION_SECONDS: u64 = 30 * 86_400;
 const MAX_RETENTION_SECONDS: u64 = 3650 * 86_400;
 const DEFAULT_CACHE_BYTES: u64 = 4 << 30;
-const MIN_CACHE_BYTES: u64 = 4 << 20;
-const MAX_CACHE_BYTES: u64 = 4 << 40;
 const MAX_DEFAULT_SHARD_COUNT: u32 = 8;
-pub const MAX_SHARD_COUNT: u32 = 256;
 const WAL_SEGMENT_BYTES: u32 = 1 << 20;
 const VALIDATION_TIMEOUT: Duration = Duration::from_secs(30);
 const CREATION_TIMEOUT: Duration = Duration::from_secs(300);
-
-fn check_range(parameter: &str, value: u64, range: std::ops::RangeInclusive<u64>) -> Result<()> {
-    if !range.contains(&value) {
-        return Err(Error::invalid_input(format!(
-            "{parameter}={value} is not between {} and {}",
-            range.start(),
-            range.end()
-        )));
-    }
-    Ok(())
-}
 
 fn validate_database(database: &DatabaseRecord) -> Result<()> {
     names::validate_name("database", &database.name)?;
@@ -62,10 +49,6 @@ pub fn assign_settings<'a>(
         settings.insert(name.clone(), value.clone());
     }
     Ok(())
-}
-
-pub fn validate_cache_bytes(cache_bytes: u64) -> Result<()> {
-    check_range("cache_bytes", cache_bytes, MIN_CACHE_BYTES..=MAX_CACHE_BYTES)
 }
 
 pub async fn check_name_is_free(controller: &Controller, name: &String) -> Result<()> {
@@ -176,7 +159,7 @@ impl PendingDatabase {
             .put_record(&DatabaseRecord { is_ready: true, history_start, ..self.database.clone() })
             .put_record(&DatabaseNameRecord { name: name.clone(), id })
             .put_record(&BranchNameRecord { name: MAIN_BRANCH.into(), id: self.root })
-            .put_record(&build_endpoint(crate::endpoints::WRITES_ENDPOINT, false))
+            .put_record(&build_endpoint(branchline_gateway::WRITES_ENDPOINT, false))
             .put_record(&build_endpoint("reads", true)))
     }
 }

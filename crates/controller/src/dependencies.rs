@@ -11,7 +11,7 @@ use branchline_types::{BranchId, Error, NodeName, Result, ResultExt};
 use futures::future::join_all;
 
 use crate::controller::Controller;
-use crate::drain_progress::format_branch;
+use crate::names::format_branch;
 
 const MAX_CONCURRENT_LISTINGS: usize = 32;
 

@@ -1,25 +1,19 @@
 //! Describes the work that a drain waits for, by the names that users know.
 
+use std::time::Duration;
+
 use branchline_metadata::Versioned;
 use branchline_metadata::records::{
     ComputeRecord, ComputeStatusRecord, ImportRecord, ImportState, NodeRecord, NodeRole,
 };
 use branchline_rpc::calls::gateway::ListDrainingConnections;
-use branchline_types::{BranchId, DatabaseId, Result};
+use branchline_types::Result;
 
 use crate::controller::Controller;
-use crate::nodes::GATEWAY_CALL_TIMEOUT;
+use crate::names::{format_branch, format_database};
 
+pub const GATEWAY_CALL_TIMEOUT: Duration = Duration::from_secs(5);
 const MAX_LISTED_COUNT: usize = 10;
-
-fn format_database(controller: &Controller, id: DatabaseId) -> String {
-    controller.databases.get_record(&id).map_or_else(|| id.to_string(), |database| database.name.clone())
-}
-
-pub fn format_branch(controller: &Controller, id: BranchId) -> String {
-    let name = controller.branches.get_record(&id).map_or_else(|| id.to_string(), |branch| branch.name.clone());
-    format!("{}/{name}", format_database(controller, id.get_database()))
-}
 
 fn describe_swap(controller: &Controller, compute: &ComputeRecord, last_error: Option<&String>) -> String {
     let failure = last_error.map(|error| format!(" (the last one failed: {error})")).unwrap_or_default();

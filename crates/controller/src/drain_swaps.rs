@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::api::{SwapCompute, SwapSummary};
 use crate::controller::Controller;
-use crate::drain_progress::format_branch;
+use crate::names::format_branch;
 use crate::request::RequestId;
 use crate::swap;
 

@@ -27,6 +27,7 @@ use serde::de::IgnoredAny;
 use crate::api::{DivergedCommits, Endpoint, SetEndpoint, WRITES_BRANCH};
 use crate::controller::{Controller, retry_until_timeout};
 use crate::endpoint_transfer::{self, LoginPolicy};
+use crate::names::find_endpoint;
 use crate::preconditions::{Preconditions, retry_while_fenced};
 use crate::records::ReplacedLoginsRecord;
 use crate::request::RequestId;
@@ -39,46 +40,7 @@ const PREPARATION_TIMEOUT: Duration = Duration::from_millis(300);
 /// How long open transactions can commit on the branch that a read-write endpoint has left.
 const DEFAULT_COMMIT_TIMEOUT: Duration = Duration::from_secs(5);
 const COUNT_TIMEOUT: Duration = Duration::from_secs(10);
-/// How long after its commit deadline requests wait for a move.
-const TRANSFER_TIMEOUT: Duration = Duration::from_secs(30);
-const POLL_INTERVAL: Duration = Duration::from_secs(1);
 const TRANSFER_STEP: &str = "completion";
-
-pub async fn find_endpoint(
-    controller: &Controller,
-    database: &DatabaseRecord,
-    name: &str,
-) -> Result<Versioned<EndpointRecord>> {
-    names::validate_name("endpoint", name)?;
-    controller.metadata.get_record(&(database.id, name.to_owned())).await?.ok_or_else(|| {
-        Error::not_found(format!(
-            "database {0} has no endpoint {name}; see `branchline endpoint list {0}`",
-            database.name
-        ))
-    })
-}
-
-/// Waits until the leader has completed or reverted a pending move of `writes`.
-pub async fn wait_for_settled_writes(
-    controller: &Controller,
-    database: &DatabaseRecord,
-) -> Result<Versioned<EndpointRecord>> {
-    loop {
-        let current = find_endpoint(controller, database, WRITES_ENDPOINT).await?;
-        let Some(transfer) = current.get_pending_transfer() else { return Ok(current) };
-        if current.commit_deadline.is_none_or(|deadline| deadline + TRANSFER_TIMEOUT < controller.clock.get_time()) {
-            let [source, target] = [transfer.source, current.branch].map(|id| names::get_branch_name(controller, id));
-            return Err(Error::unavailable(format!(
-                "the move of writes from {0}/{source} to {0}/{target} has not ended; wait for it, or name a branch",
-                database.name
-            )));
-        }
-        let change = controller.endpoints.wait_until(|endpoints| {
-            endpoints.get_record(&current.get_key()).filter(|cached| cached.revision > current.revision)
-        });
-        tokio::time::timeout(POLL_INTERVAL, change).await.ok();
-    }
-}
 
 /// Completes the endpoint's pending transfer first, which an operation that failed can leave behind. Only an operation
 /// that changes routes may call it.
@@ -94,6 +56,18 @@ pub async fn find_settled_endpoint(
         }
         complete_route_change(controller, &current).await?;
     }
+}
+
+/// Gives a read-only endpoint's next branch its logins, after completing a pending move of `writes`.
+pub async fn prepare_logins(
+    controller: &Controller,
+    database: &DatabaseRecord,
+    target: BranchId,
+    policy: LoginPolicy,
+    preconditions: &Preconditions,
+) -> Result<()> {
+    let load_settled_writes = || find_settled_endpoint(controller, database, WRITES_ENDPOINT);
+    endpoint_transfer::prepare_logins(controller, database, target, policy, preconditions, load_settled_writes).await
 }
 
 /// Identifies the transfer of one route version, whose outcome outlasts the next change of the endpoint's record.
@@ -250,7 +224,7 @@ async fn build_route_change(
     }
     // A read-write endpoint's transfer replaces the logins, after everything that can refuse it.
     if current.is_read_only {
-        endpoint_transfer::prepare_logins(controller, database, branch.id, login_policy, &preconditions).await?;
+        prepare_logins(controller, database, branch.id, login_policy, &preconditions).await?;
     }
     let mut endpoint = current.value.clone();
     if !endpoint.is_read_only && endpoint.branch != branch.id {

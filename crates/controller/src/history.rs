@@ -2,23 +2,21 @@
 
 use std::collections::HashMap;
 use std::ops::RangeInclusive;
-use std::time::Duration;
 
 use branchline_log::{CommitLocation, MAX_CLOCK_SKEW};
-use branchline_metadata::records::{BranchRecord, DatabaseRecord, ShardMapRecord};
-use branchline_rpc::Call;
+use branchline_metadata::records::{BranchRecord, DatabaseRecord};
 use branchline_rpc::calls::history::{
-    BatchRun, CommitRate, CountCommits, HistoryPage, ListRunCommits, LoggedXid, NotableCommit, SearchHistory, WidenXids,
+    BatchRun, CommitRate, CountCommits, HistoryPage, ListRunCommits, LoggedXid, NotableCommit, SearchHistory,
 };
-use branchline_types::{BranchId, DatabaseId, Error, ErrorKind, Lsn, Result, TableChange, Timestamp};
+use branchline_types::{BranchId, Error, Lsn, Result, TableChange, Timestamp};
 
 use crate::api::{CommitRateChart, History, HistoryChange, HistoryEntry, HistoryQuery, HistoryRun};
-use crate::controller::{Controller, retry_until_timeout};
+use crate::controller::Controller;
+use crate::first_shard::{call_first_shard, widen_xids};
 use crate::{names, targets};
 
 const DEFAULT_LIMIT: usize = 50;
 pub const MAX_LIMIT: usize = 1000;
-const SEARCH_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// Returns the greatest number of entries, and the restorable commit times that `query` selects.
 pub fn validate_query(
@@ -165,12 +163,6 @@ fn locate_xid(branch: &BranchRecord, commit: &NotableCommit) -> LoggedXid {
     LoggedXid { branch: branch.find_log(commit.lsn), lsn: commit.lsn, xid: commit.xid }
 }
 
-/// Returns the 64-bit form of each of `xids`, which belong to one database.
-pub async fn widen_xids(controller: &Controller, xids: Vec<LoggedXid>) -> Result<Vec<u64>> {
-    let Some(database) = xids.first().map(|logged| logged.branch.get_database()) else { return Ok(Vec::new()) };
-    call_first_shard(controller, database, &WidenXids { xids }).await
-}
-
 /// Returns the last log that the histories of `branch`, up to `head_lsn`, and of `other` share, and its last shared LSN.
 pub fn find_shared_end(branch: &BranchRecord, head_lsn: Lsn, other: &BranchRecord) -> Result<(BranchId, Lsn)> {
     let list_logs = |record: &BranchRecord, end_lsn| -> Vec<(BranchId, Lsn)> {
@@ -200,16 +192,6 @@ pub async fn count_missing_commits(
         call_first_shard(controller, database, &shared_end)
     )?;
     Ok(count.saturating_sub(shared_count))
-}
-
-pub async fn call_first_shard<C: Call>(controller: &Controller, database: DatabaseId, call: &C) -> Result<C::Response> {
-    let call_owner = || async {
-        let map = controller.metadata.get_required::<ShardMapRecord>(&database).await?;
-        let result = controller.call_node(&map.shards[0].node, call, SEARCH_TIMEOUT).await;
-        // The shard is moving.
-        result.map_err(|error| if error.kind == ErrorKind::Fenced { Error::unavailable(error) } else { error })
-    };
-    retry_until_timeout(SEARCH_TIMEOUT, call_owner).await
 }
 
 fn convert_commit(

@@ -17,7 +17,7 @@ use crate::placement::{self, Priority};
 use crate::records::CreationRecord;
 use crate::request::RequestId;
 use crate::time_barrier::close_and_resolve_time;
-use crate::{computes, names, nodes};
+use crate::{computes, names};
 
 const CALL_TIMEOUT: Duration = Duration::from_secs(60);
 /// A repair can rebuild indexes.
@@ -88,7 +88,7 @@ pub async fn start_import(controller: &Controller, request: &RequestId, options:
         database.access_rules = Some(load_access_rules(controller, &node, options).await?);
         let list_call = ListDependencies { uri: options.source_uri.clone() };
         check_dependencies(controller, &database, controller.call_node(&node, &list_call, CALL_TIMEOUT).await?).await?;
-        let transaction = nodes::require_undrained(controller, transaction, &node).await?;
+        let transaction = placement::require_undrained(controller, transaction, &node).await?;
         let pending = PendingDatabase::create(controller, database, &options.database).await?;
         let import = ImportRecord {
             name: name.clone(),

@@ -8,6 +8,14 @@
 //! A restore shows how the modules fit together: `sources` selects the branch, `targets` resolves the time to a log
 //! position, `branches` records the new branch and its pin in one transaction, `computes` assigns a server and waits for
 //! it, and `endpoints` moves the route and fences the old one.
+//!
+//! The top-level modules import each other without a cycle, which `layering` tests. From the bottom up:
+//!
+//! 1. Records, and decisions without I/O: `api`, `records`, `limits`, `liveness`.
+//! 2. `controller`, the shared state. The types of its fields are all from the first layer.
+//! 3. Look-ups and single steps: `names`, `request`, `first_shard`, `placement`, `observer`, `computes`, `targets`.
+//! 4. Commands: `swap`, `branches`, `databases`, `endpoint_transfer`, `endpoints`, `restore`.
+//! 5. Their callers: `operations`, `reconcile`, `http`.
 
 mod access_rules;
 pub mod api;
@@ -23,21 +31,29 @@ mod drain_progress;
 mod drain_swaps;
 mod endpoint_transfer;
 mod endpoints;
+mod first_shard;
 mod history;
 mod host_ranking;
 mod http;
 mod imports;
+#[cfg(test)]
+mod layering;
+mod limits;
 mod liveness;
 mod names;
 mod nodes;
+mod observer;
+mod operation_records;
 mod operations;
 mod passwords;
 mod placement;
 mod preconditions;
 mod production_history;
+mod recent_faults;
 mod reconcile;
 mod records;
 mod request;
+mod reservations;
 mod resources;
 mod restore;
 mod route_fence;

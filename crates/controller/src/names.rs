@@ -1,14 +1,21 @@
 //! Validation and look-up of the names that users choose.
 
-use branchline_metadata::Versioned;
-use branchline_metadata::records::{BranchNameRecord, BranchRecord, DatabaseNameRecord, DatabaseRecord};
-use branchline_types::{BranchId, Error, Result};
+use std::time::Duration;
+
+use branchline_gateway::WRITES_ENDPOINT;
+use branchline_metadata::records::{
+    BranchNameRecord, BranchRecord, DatabaseNameRecord, DatabaseRecord, EndpointRecord, NodeRecord,
+};
+use branchline_metadata::{Record, Versioned};
+use branchline_types::{BranchId, DatabaseId, Error, NodeName, Result};
 
 use crate::api::WRITES_BRANCH;
 use crate::controller::Controller;
-use crate::endpoints::{WRITES_ENDPOINT, find_endpoint, wait_for_settled_writes};
 
 const MAX_NAME_BYTES: usize = 63;
+/// How long after its commit deadline requests wait for a move.
+const TRANSFER_TIMEOUT: Duration = Duration::from_secs(30);
+const POLL_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Valid names need no escaping in URIs, paths, metadata keys or PostgreSQL startup options.
 pub fn validate_name(kind: &str, name: &str) -> Result<()> {
@@ -78,4 +85,53 @@ pub async fn get_live_branch(controller: &Controller, id: BranchId) -> Result<Ve
     branch
         .filter(|branch| branch.deleted_at.is_none() && database.is_some_and(|database| database.deleted_at.is_none()))
         .ok_or_else(|| Error::not_found(format!("branch {id} was deleted")))
+}
+
+pub async fn find_endpoint(
+    controller: &Controller,
+    database: &DatabaseRecord,
+    name: &str,
+) -> Result<Versioned<EndpointRecord>> {
+    validate_name("endpoint", name)?;
+    controller.metadata.get_record(&(database.id, name.to_owned())).await?.ok_or_else(|| {
+        Error::not_found(format!(
+            "database {0} has no endpoint {name}; see `branchline endpoint list {0}`",
+            database.name
+        ))
+    })
+}
+
+/// Waits until the leader has completed or reverted a pending move of `writes`.
+pub async fn wait_for_settled_writes(
+    controller: &Controller,
+    database: &DatabaseRecord,
+) -> Result<Versioned<EndpointRecord>> {
+    loop {
+        let current = find_endpoint(controller, database, WRITES_ENDPOINT).await?;
+        let Some(transfer) = current.get_pending_transfer() else { return Ok(current) };
+        if current.commit_deadline.is_none_or(|deadline| deadline + TRANSFER_TIMEOUT < controller.clock.get_time()) {
+            let [source, target] = [transfer.source, current.branch].map(|id| get_branch_name(controller, id));
+            return Err(Error::unavailable(format!(
+                "the move of writes from {0}/{source} to {0}/{target} has not ended; wait for it, or name a branch",
+                database.name
+            )));
+        }
+        let change = controller.endpoints.wait_until(|endpoints| {
+            endpoints.get_record(&current.get_key()).filter(|cached| cached.revision > current.revision)
+        });
+        tokio::time::timeout(POLL_INTERVAL, change).await.ok();
+    }
+}
+
+pub async fn find_node(controller: &Controller, name: &str) -> Result<Versioned<NodeRecord>> {
+    let node = controller.metadata.get_record(&NodeName::from(name)).await?;
+    node.ok_or_else(|| Error::not_found(format!("node {name} does not exist; see `branchline node list`")))
+}
+
+pub fn format_database(controller: &Controller, id: DatabaseId) -> String {
+    controller.databases.get_record(&id).map_or_else(|| id.to_string(), |database| database.name.clone())
+}
+
+pub fn format_branch(controller: &Controller, id: BranchId) -> String {
+    format!("{}/{}", format_database(controller, id.get_database()), get_branch_name(controller, id))
 }

@@ -8,34 +8,17 @@ use branchline_rpc::calls::gateway::SyncDrain;
 use branchline_types::{Error, NodeName, Result};
 
 use crate::controller::{Controller, retry_until_timeout};
-use crate::drain_progress::{describe_agent_work, describe_remaining_work};
+use crate::drain_progress::{GATEWAY_CALL_TIMEOUT, describe_agent_work, describe_remaining_work};
 use crate::drain_swaps::DrainSwapRecord;
+use crate::names::find_node;
 use crate::placement;
 use crate::request::RequestId;
 
 /// The second half is for the transactions of a gateway's last connections.
 const DRAIN_TIMEOUT: Duration = branchline_gateway::MAX_EVICTION_DURATION.saturating_mul(2);
-pub const GATEWAY_CALL_TIMEOUT: Duration = Duration::from_secs(5);
 /// Each poll lists whole tables of etcd.
 const AGENT_POLL_INTERVAL: Duration = Duration::from_millis(500);
 const LOG_REPLICA_COUNT: usize = 3;
-
-pub async fn find_node(controller: &Controller, name: &str) -> Result<Versioned<NodeRecord>> {
-    let node = controller.metadata.get_record(&NodeName::from(name)).await?;
-    node.ok_or_else(|| Error::not_found(format!("node {name} does not exist; see `branchline node list`")))
-}
-
-/// For work that was placed long before `transaction` commits. A drain either sees that work, or prevents it.
-pub async fn require_undrained(
-    controller: &Controller,
-    transaction: Transaction,
-    name: &NodeName,
-) -> Result<Transaction> {
-    match controller.metadata.get_record::<NodeRecord>(name).await? {
-        Some(node) if !node.is_draining => Ok(transaction.require_unchanged(&node)),
-        _ => Err(Error::unavailable(format!("node {name} was drained meanwhile"))),
-    }
-}
 
 /// Returns the client count of a gateway once it follows `node`. Other roles and lost gateways have none.
 async fn sync_gateway(controller: &Controller, node: &NodeRecord) -> Result<usize> {

@@ -1,29 +1,24 @@
 //! Chooses nodes for computes and shards.
 
-use std::collections::{BTreeMap, HashMap, HashSet};
-use std::convert::Infallible;
+use std::collections::{HashMap, HashSet};
 use std::time::{Duration, Instant};
 
-use branchline_metadata::records::{
-    ComputeRecord, ComputeState, ComputeStatusRecord, NodeFault, NodeRecord, NodeRole, Shard,
-};
-use branchline_metadata::{Change, TableCache};
+use branchline_metadata::Transaction;
+use branchline_metadata::records::{ComputeRecord, ComputeState, NodeRecord, NodeRole, Shard};
 use branchline_rpc::Call;
 use branchline_types::{BranchId, Error, ErrorKind, NodeName, Result};
-use parking_lot::Mutex;
 use rand::seq::SliceRandom;
 
 use crate::controller::Controller;
 use crate::host_ranking::{HostState, sort_hosts};
-use crate::resources::{CacheDemand, HostDemands};
+use crate::recent_faults::is_host_faulty;
+use crate::reservations::CacheDemand;
+use crate::resources::HostDemands;
 
 /// Percentage of each agent's capacity that test branches may use. The rest is reserved for restores and failovers.
 const TEST_BRANCH_CAPACITY_PERCENT: usize = 90;
 /// A placement that is not recorded within this time has failed.
 const RESERVATION_LIFETIME: Duration = Duration::from_secs(5);
-const FAULT_AVOIDANCE_DURATION: Duration = Duration::from_secs(60);
-/// A loaded host can miss single probes of its disk or of the object store.
-const MIN_LASTING_FAULT_DURATION: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Priority {
@@ -83,25 +78,6 @@ impl Candidates {
     }
 }
 
-/// This controller's placements that its cache of computes does not show yet.
-///
-/// Without them, concurrent requests would all choose one agent, and while etcd is slow would use up its reserve.
-#[derive(Default)]
-pub struct Reservations(Mutex<BTreeMap<BranchId, (NodeName, CacheDemand, Instant)>>);
-
-impl Reservations {
-    pub async fn follow_computes(&self, computes: &TableCache<ComputeRecord>) -> Infallible {
-        let mut changes = computes.subscribe_changes();
-        loop {
-            if let Change::Put(compute) = changes.recv().await.expect("the cache outlives this call") {
-                self.0
-                    .lock()
-                    .retain(|branch, (node, ..)| (*branch, &*node) != (compute.branch, &compute.get_primary().node));
-            }
-        }
-    }
-}
-
 /// Tells whether the agent's probes show a fault that makes starts fail or hang.
 pub fn has_host_fault(controller: &Controller, name: &NodeName) -> bool {
     controller.nodes.get_record(name).is_some_and(|node| is_host_faulty(&node))
@@ -112,62 +88,6 @@ pub fn has_healthier_peer(controller: &Controller, name: &NodeName) -> bool {
     let is_healthy = |node: &NodeRecord| node.is_eligible_for(NodeRole::ComputeAgent) && !is_host_faulty(node);
     controller.recent_faults.has_lasting_fault(name)
         && controller.nodes.list_records(&()).iter().any(|node| is_healthy(node))
-}
-
-fn is_host_faulty(node: &NodeRecord) -> bool {
-    let faults = [NodeFault::ObjectStoreUnreachable, NodeFault::DiskUnresponsive, NodeFault::DiskUnwritable];
-    faults.iter().any(|fault| node.faults.contains(fault))
-}
-
-/// Once its servers have left, a faulty agent is the least loaded one.
-#[derive(Default)]
-pub struct RecentFaults {
-    /// When a faulty server last left each agent, or a call to it failed.
-    failure_times: Mutex<HashMap<NodeName, Instant>>,
-    /// Since when each node has had a host fault without a break.
-    host_fault_times: Mutex<HashMap<NodeName, Instant>>,
-}
-
-impl RecentFaults {
-    pub async fn follow_statuses(&self, statuses: &TableCache<ComputeStatusRecord>) -> Infallible {
-        let mut changes = statuses.subscribe_changes();
-        loop {
-            // A fault from which the server recovers was probably overload, or that of a storage node.
-            if let Change::Delete(status) = changes.recv().await.expect("the cache outlives this call")
-                && status.is_faulty()
-            {
-                self.record_failure(&status.node);
-            }
-        }
-    }
-
-    pub async fn follow_nodes(&self, nodes: &TableCache<NodeRecord>) -> Infallible {
-        let mut changes = nodes.subscribe_changes();
-        loop {
-            let change = changes.recv().await.expect("the cache outlives this call");
-            let mut times = self.host_fault_times.lock();
-            match change {
-                Change::Put(node) if is_host_faulty(&node) => {
-                    times.entry(node.name.clone()).or_insert_with(Instant::now);
-                }
-                Change::Put(node) | Change::Delete(node) => {
-                    times.remove(&node.name);
-                }
-            }
-        }
-    }
-
-    pub fn record_failure(&self, node: &NodeName) {
-        self.failure_times.lock().insert(node.clone(), Instant::now());
-    }
-
-    fn has_recent_failure(&self, node: &NodeName) -> bool {
-        self.failure_times.lock().get(node).is_some_and(|failed_at| failed_at.elapsed() < FAULT_AVOIDANCE_DURATION)
-    }
-
-    pub fn has_lasting_fault(&self, node: &NodeName) -> bool {
-        self.host_fault_times.lock().get(node).is_some_and(|since| since.elapsed() >= MIN_LASTING_FAULT_DURATION)
-    }
 }
 
 /// Calls an agent that `choose_compute_agent` returned. After a failure, the client's retry prefers another one.
@@ -281,4 +201,16 @@ pub fn rank_agents(
     let mut hosts: Vec<_> = agents.into_iter().map(describe_host).collect();
     sort_hosts(&mut hosts);
     Ok(hosts.into_iter().map(|(node, _)| node).collect())
+}
+
+/// For work that was placed long before `transaction` commits. A drain either sees that work, or prevents it.
+pub async fn require_undrained(
+    controller: &Controller,
+    transaction: Transaction,
+    name: &NodeName,
+) -> Result<Transaction> {
+    match controller.metadata.get_record::<NodeRecord>(name).await? {
+        Some(node) if !node.is_draining => Ok(transaction.require_unchanged(&node)),
+        _ => Err(Error::unavailable(format!("node {name} was drained meanwhile"))),
+    }
 }

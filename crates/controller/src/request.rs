@@ -8,7 +8,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use crate::controller::Controller;
-use crate::operations::OperationRecord;
+use crate::operation_records::OperationRecord;
 use crate::preconditions::Preconditions;
 use crate::records::RequestRecord;
 

@@ -6,18 +6,12 @@ use branchline_metadata::records::{HostResources, get_default_cache_bytes};
 use branchline_types::{BranchId, NodeName};
 
 use crate::controller::Controller;
+use crate::reservations::CacheDemand;
 
 /// Test branches' caches may use this fraction of a disk. The rest is for production's WAL and temporary files.
 const TEST_BRANCH_DISK_DIVISOR: u64 = 2;
 /// This fraction of a cache is shared buffers. The rest is the page cache, which is on disk for a test branch.
 const SHARED_BUFFER_DIVISOR: u64 = 4;
-
-/// What one or more servers use once their caches are full.
-#[derive(Clone, Copy, Debug, Default)]
-pub struct CacheDemand {
-    memory_bytes: u64,
-    test_branch_disk_bytes: u64,
-}
 
 impl CacheDemand {
     /// A branch that is being created has the default cache size.

@@ -17,7 +17,7 @@ use crate::controller::Controller;
 use crate::endpoint_transfer::{self, LoginPolicy};
 use crate::placement::Priority;
 use crate::request::RequestId;
-use crate::{branches, computes, endpoints, history, names, sources};
+use crate::{branches, computes, endpoints, first_shard, names, sources};
 
 const MAX_WARMING_WAIT: Duration = Duration::from_secs(60);
 /// How long a completed restore waits for its `RestoredState`.
@@ -45,7 +45,7 @@ pub async fn restore_branch(
     let mut writes_source = None;
     if !options.endpoints.is_empty() {
         let (records, writes) = tokio::join!(
-            try_join_all(options.endpoints.iter().map(|name| endpoints::find_endpoint(controller, database, name))),
+            try_join_all(options.endpoints.iter().map(|name| names::find_endpoint(controller, database, name))),
             endpoints::find_settled_endpoint(controller, database, endpoints::WRITES_ENDPOINT)
         );
         let (records, writes) = (records?, writes?);
@@ -88,7 +88,7 @@ pub async fn restore_branch(
 /// The server's start needs the same shard at the same LSN, so this adds no wait.
 async fn describe_restored_state(controller: &Controller, branch: BranchId) -> Result<RestoredState> {
     let lsn = controller.metadata.get_required::<BranchRecord>(&branch).await?.ancestry[0].position.lsn;
-    let fork = history::call_first_shard(controller, branch.get_database(), &DescribeFork { branch, lsn }).await?;
+    let fork = first_shard::call_first_shard(controller, branch.get_database(), &DescribeFork { branch, lsn }).await?;
     Ok(RestoredState { last_commit_second: fork.last_commit_second, needs_base_backup: fork.has_undone_file_removal })
 }
 
@@ -110,8 +110,7 @@ async fn route_to_branch(
     let login_policy = LoginPolicy::from_flags(options.restore_logins, options.force);
     let prepare_logins = async {
         if has_read_only_endpoint {
-            endpoint_transfer::prepare_logins(controller, database, branch, login_policy, &request.get_preconditions())
-                .await?;
+            endpoints::prepare_logins(controller, database, branch, login_policy, &request.get_preconditions()).await?;
         }
         Ok(())
     };
@@ -135,7 +134,7 @@ async fn route_to_branch(
     for (index, endpoint) in endpoints.iter().enumerate() {
         // Another operation can have run between a failure of this one and its retry.
         for moved in &endpoints[..index] {
-            if endpoints::find_endpoint(controller, database, moved).await?.branch != branch
+            if names::find_endpoint(controller, database, moved).await?.branch != branch
                 && !endpoints::has_changed_route(controller, request, endpoint).await?
             {
                 return Err(Error::internal(format!(
@@ -180,7 +179,7 @@ pub async fn roll_back_excluded_transaction(controller: &Controller, branch: Bra
     let record = names::get_live_branch(controller, branch).await?;
     let Some(fork) = record.ancestry.first() else { return Ok(()) };
     let request = FindPreparedXid(LoggedXid { branch: fork.branch, lsn: fork.position.lsn, xid: xid as u32 });
-    let Some(xid) = history::call_first_shard(controller, branch.get_database(), &request).await? else {
+    let Some(xid) = first_shard::call_first_shard(controller, branch.get_database(), &request).await? else {
         return Ok(());
     };
     computes::assign_compute(controller, branch, Priority::TestBranch).await?;

@@ -13,7 +13,7 @@ use futures::future::try_join_all;
 use tokio::time::Instant;
 
 use crate::controller::{Controller, RETRY_DELAY};
-use crate::liveness::check_own_link;
+use crate::observer::check_own_link;
 
 /// A server that does not confirm a route change within this time is fenced and restarted.
 pub const AGENT_TIMEOUT: Duration = Duration::from_secs(3);

@@ -2,13 +2,14 @@
 
 use std::time::Duration;
 
+use branchline_gateway::WRITES_ENDPOINT;
 use branchline_metadata::Transaction;
 use branchline_metadata::records::{BranchRecord, DatabaseRecord};
 use branchline_rpc::calls::agent::SetScheduledJobs;
 use branchline_types::{BranchId, Error, Result, ResultExt};
 
 use crate::controller::{Controller, retry_until_timeout};
-use crate::endpoints::{WRITES_ENDPOINT, wait_for_settled_writes};
+use crate::names::wait_for_settled_writes;
 use crate::request::RequestId;
 use crate::route_fence::AGENT_TIMEOUT;
 use crate::tokens::Caller;

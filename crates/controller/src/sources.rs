@@ -6,6 +6,7 @@
 use std::collections::HashSet;
 use std::time::Duration;
 
+use branchline_gateway::WRITES_ENDPOINT;
 use branchline_metadata::Versioned;
 use branchline_metadata::records::{BranchRecord, DatabaseRecord, EndpointRecord};
 use branchline_types::{BranchId, Error, ErrorKind, ForkPoint, Lsn, Result, ResultExt, Timestamp};
@@ -13,7 +14,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 
 use crate::api::{Target, WRITES_BRANCH};
 use crate::controller::Controller;
-use crate::endpoints::{WRITES_ENDPOINT, find_endpoint, wait_for_settled_writes};
+use crate::names::{find_endpoint, wait_for_settled_writes};
 use crate::writes_history::WritesHistory;
 use crate::{names, targets};
 

@@ -9,7 +9,7 @@ use branchline_rpc::calls::page_server::EstimateLogicalSize;
 use branchline_types::{BranchId, DatabaseId, Error, Result};
 
 use crate::controller::Controller;
-use crate::databases::MAX_SHARD_COUNT;
+use crate::limits::MAX_SHARD_COUNT;
 use crate::placement::Candidates;
 use crate::shard_handover::prepare_handover;
 

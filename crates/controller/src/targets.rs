@@ -147,7 +147,7 @@ impl TargetResolver<'_> {
             xid: xid as u32,
         };
         let logged_xids = candidates.iter().map(build_logged_xid).collect();
-        let full_xids = crate::history::widen_xids(self.controller, logged_xids).await?;
+        let full_xids = crate::first_shard::widen_xids(self.controller, logged_xids).await?;
         if let Some(index) = full_xids.iter().position(|full_xid| *full_xid == xid) {
             return Ok(Some(candidates[index]));
         }

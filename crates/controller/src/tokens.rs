@@ -5,13 +5,13 @@ use std::time::Duration;
 use branchline_metadata::records::{BranchRecord, DatabaseRecord, GatewayTokenRecord, TokenGrantRecord};
 use branchline_metadata::{Transaction, define_record};
 use branchline_rpc::calls::agent::{BRANCH_OWNER_ROLE, CreateOwnerRole, RevokeStaleLogin};
-use branchline_types::{BranchId, Error, Result, Secret};
+use branchline_types::{Error, Result, Secret};
 use futures::StreamExt;
 use serde::{Deserialize, Serialize};
 
-use crate::api::{CreateBranch, CreateToken, NewToken, Token, TokenScope};
-use crate::branches::{self, MAX_TTL_SECONDS};
+use crate::api::{CreateToken, NewToken, Token, TokenScope};
 use crate::controller::Controller;
+use crate::limits::MAX_TTL_SECONDS;
 use crate::placement::Priority;
 use crate::request::RequestId;
 use crate::{computes, names};
@@ -71,40 +71,6 @@ pub fn check_unowned(database: &DatabaseRecord, branch: &BranchRecord) -> Result
         "branch {0}/{1} belongs to token {owner}; use `branchline branch create {0}/NAME --from {1}` for a copy that does not",
         database.name, branch.name
     )))
-}
-
-/// Returns the transaction that creates a branch within the limits of the caller's token.
-pub async fn build_limited_creation(
-    controller: &Controller,
-    caller: &Caller,
-    database: &DatabaseRecord,
-    options: &CreateBranch,
-) -> Result<(Transaction, BranchId)> {
-    let Some(Token { name, max_branch_count, max_branch_ttl_seconds, .. }) = caller.get_limited_token() else {
-        return branches::build_creation(controller, database, options, None).await;
-    };
-    if let Some((ttl, max_ttl)) =
-        options.ttl_seconds.zip(*max_branch_ttl_seconds).filter(|(ttl, max_ttl)| ttl > max_ttl)
-    {
-        return Err(Error::refused(format!("token {name} allows a TTL of at most {max_ttl} s, not {ttl} s")));
-    }
-    let options = CreateBranch { ttl_seconds: options.ttl_seconds.or(*max_branch_ttl_seconds), ..options.clone() };
-    let (transaction, id) = branches::build_creation(controller, database, &options, Some(name.clone())).await?;
-    let Some(max_count) = *max_branch_count else { return Ok((transaction, id)) };
-    // Each creation rewrites the token's record, so concurrent ones conflict and count again.
-    let record = controller.metadata.get_required::<TokenRecord>(name).await?;
-    let branches = controller.metadata.list_records::<BranchRecord>(&()).await?;
-    let mut deleted_databases = controller.metadata.list_records::<DatabaseRecord>(&()).await?;
-    deleted_databases.retain(|database| database.deleted_at.is_some());
-    let owned = (branches.iter())
-        .filter(|branch| branch.owner.as_ref() == Some(name) && branch.deleted_at.is_none())
-        .filter(|branch| deleted_databases.iter().all(|database| database.id != branch.id.get_database()));
-    if owned.count() >= max_count as usize {
-        return Err(Error::refused(format!(
-            "token {name} has reached its limit of {max_count} branches; delete one first"
-        )));
-    }
-    Ok((transaction.require_unchanged(&record).put_record(&record.value), id))
 }
 
 /// The secret never enters etcd, and every controller derives the same one from `seed`.

@@ -13,7 +13,7 @@ use crate::controller::{Controller, retry_until_timeout};
 use crate::placement::{self, Candidates};
 use crate::storage_size::get_storage_size;
 use crate::uris::format_direct_uri;
-use crate::{api, endpoints, targets};
+use crate::{api, names, targets};
 
 const SIZE_TIMEOUT: Duration = Duration::from_secs(30);
 
@@ -46,13 +46,14 @@ pub async fn build_database_summaries(
 }
 
 pub async fn build_database(controller: &Controller, database: &DatabaseRecord) -> Result<api::Database> {
-    let branch = endpoints::find_endpoint(controller, database, endpoints::WRITES_ENDPOINT).await?.get_settled_branch();
+    let branch =
+        names::find_endpoint(controller, database, branchline_gateway::WRITES_ENDPOINT).await?.get_settled_branch();
     let get_logical_size = || async {
         let page_server = Candidates::load(controller, NodeRole::PageServer).choose_page_server(&[])?;
         match controller.call_node(&page_server, &GetLogicalSize { branch }, SIZE_TIMEOUT).await {
             // The log's head is not decided.
             Err(error) if error.kind == ErrorKind::Refused => {
-                crate::history::call_first_shard(controller, database.id, &EstimateLogicalSize { branch }).await
+                crate::first_shard::call_first_shard(controller, database.id, &EstimateLogicalSize { branch }).await
             }
             result => result,
         }

@@ -9,19 +9,12 @@ use tokio::sync::{broadcast, watch};
 
 use super::reader::call_server;
 use crate::api::{SwapCompute, SwapSummary};
-use crate::controller::{Controller, RETRY_DELAY};
+use crate::controller::{Controller, RETRY_DELAY, TimelineSwap};
 use crate::request::RequestId;
 use crate::swap::swap_compute;
 
 /// The swap continues after this time. The database's next route change must not wait for a long one.
 const SWAP_WAIT_TIMEOUT: Duration = Duration::from_secs(30);
-
-/// A swap that has begun. The leader runs both the swaps and the moves that report them.
-#[derive(Clone)]
-pub struct TimelineSwap {
-    branch: BranchId,
-    summary: watch::Receiver<Option<SwapSummary>>,
-}
 
 pub async fn run_timeline_swap(controller: &Controller, branch: BranchId) -> Result<()> {
     tracing::info!(%branch, "swapping a server, because the archive has a higher timeline");

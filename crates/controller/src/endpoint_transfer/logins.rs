@@ -15,7 +15,6 @@ use super::reader::{BranchReader, call_server};
 use crate::api::Target;
 use crate::computes;
 use crate::controller::Controller;
-use crate::endpoints::{WRITES_ENDPOINT, find_settled_endpoint};
 use crate::preconditions::{Preconditions, retry_while_fenced};
 use crate::records::ReplacedLoginsRecord;
 
@@ -42,18 +41,19 @@ impl LoginPolicy {
 }
 
 /// Gives a read-only endpoint's next branch its logins. The source is read first, so that server may still be starting.
-pub async fn prepare_logins(
+pub async fn prepare_logins<F: Future<Output = Result<Versioned<EndpointRecord>>>>(
     controller: &Controller,
     database: &DatabaseRecord,
     target: BranchId,
     policy: LoginPolicy,
     preconditions: &Preconditions,
+    load_settled_writes: impl Fn() -> F,
 ) -> Result<()> {
     if policy == LoginPolicy::Prepared {
         return Ok(());
     }
     let prepare = || async {
-        let writes = Box::pin(find_settled_endpoint(controller, database, WRITES_ENDPOINT)).await?;
+        let writes = Box::pin(load_settled_writes()).await?;
         let target = LoginTarget::load(controller, database, target, preconditions.require_unchanged(&writes)).await?;
         if policy == LoginPolicy::Historical {
             return target.restore_logins().await;

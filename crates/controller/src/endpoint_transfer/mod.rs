@@ -11,6 +11,6 @@ mod sequence_positions;
 mod sequences;
 mod writes;
 
-pub use archiving::{TimelineSwap, run_timeline_swap, wait_for_archive_timeline};
+pub use archiving::{run_timeline_swap, wait_for_archive_timeline};
 pub use logins::{LoginPolicy, follow_logins, prepare_logins};
 pub use writes::{check_source, complete_transfer, prepare_transfer};

@@ -22,7 +22,7 @@ use super::sequence_positions::{SequenceKey, SourcePositions, TargetSequences};
 use crate::api::Target;
 use crate::controller::Controller;
 use crate::preconditions::Preconditions;
-use crate::{computes, history, names, targets};
+use crate::{computes, first_shard, history, names, targets};
 
 /// The source reads a page for each sequence, and opens a session in each database.
 const HEDGE_DELAY: Duration = Duration::from_secs(2);
@@ -80,7 +80,7 @@ async fn check_history_is_complete(
     }
     let Some(prepared_at) = find_upgrade_point(controller, source).await? else { return Ok(()) };
     let request = HasUnfinishedPrepared { prepared_at, shared_end: (shared_log, shared_lsn) };
-    if history::call_first_shard(controller, source.id.get_database(), &request).await? {
+    if first_shard::call_first_shard(controller, source.id.get_database(), &request).await? {
         return build_error();
     }
     Ok(())
@@ -213,7 +213,7 @@ impl<'a> SequenceTransfer<'a> {
             tokio::try_join!(source.load_record(), names::get_live_branch(controller, self.target))?;
         let shared_end = history::find_shared_end(&source_record, Lsn::MAX, &target_record)?;
         let request = ListSequenceRewinds { branch: source.branch, shared_end };
-        let rewinds = history::call_first_shard(controller, self.database.id, &request).await?;
+        let rewinds = first_shard::call_first_shard(controller, self.database.id, &request).await?;
         positions.first_unshared_oid = Some(rewinds.first_unshared_oid);
         positions.former_names = rewinds.former_names;
         positions.add_rewinds(head, rewinds.positions);

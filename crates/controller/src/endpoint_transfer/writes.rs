@@ -182,7 +182,7 @@ async fn check_own_links(controller: &Controller, branches: [BranchId; 2]) -> Re
     let mut nodes: Vec<_> = servers.map(|compute| compute.get_primary().node.clone()).collect();
     let shard_map = controller.metadata.get_required::<ShardMapRecord>(&branches[0].get_database()).await?;
     nodes.extend(shard_map.shards.first().map(|shard| shard.node.clone()));
-    try_join_all(nodes.iter().map(|node| crate::liveness::check_own_link(controller, node))).await.map(drop)
+    try_join_all(nodes.iter().map(|node| crate::observer::check_own_link(controller, node))).await.map(drop)
 }
 
 /// Returns the endpoint's next `transfer`, which is not `Pending`. `fence_result` tells whether the source is fenced.

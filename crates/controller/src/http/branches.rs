@@ -12,7 +12,8 @@ use super::{ApiResult, Body, QueryString, Shared};
 use crate::api::*;
 use crate::controller::Controller;
 use crate::names::{find_branch, find_branch_without_waiting, find_database};
-use crate::operations::{Operation, run_operation};
+use crate::operation_records::Operation;
+use crate::operations::run_operation;
 use crate::request::RequestId;
 use crate::tokens::{self, Caller};
 use crate::{branches, restore, scheduled_jobs, uris, views};
@@ -58,7 +59,7 @@ async fn create_branch(
     Body(options): Body<CreateBranch>,
 ) -> ApiResult<Branch> {
     let database = find_database(&controller, &database).await?;
-    let build_transaction = || tokens::build_limited_creation(&controller, &caller, &database, &options);
+    let build_transaction = || branches::build_limited_creation(&controller, &caller, &database, &options);
     let branch = request.commit_once(&controller, "create", build_transaction).await?;
     let rollback = restore::roll_back_excluded_transaction(&controller, branch, options.target);
     rollback.await.map_err(|error| error.report_change(format!("created branch {}", options.name)))?;

@@ -15,11 +15,12 @@ use super::{ApiResult, Body, QueryString, Shared};
 use crate::api::*;
 use crate::controller::Controller;
 use crate::names::find_database;
-use crate::operations::{Operation, run_operation};
+use crate::operation_records::Operation;
+use crate::operations::run_operation;
 use crate::reconcile;
 use crate::request::RequestId;
 use crate::tokens::Caller;
-use crate::{database_deletion, databases, endpoints, passwords, uris, views};
+use crate::{database_deletion, databases, names, passwords, uris, views};
 
 pub const BACKUP_TIMEOUT: Duration = Duration::from_secs(20);
 
@@ -172,7 +173,7 @@ async fn get_endpoint_uri(
     QueryString(options): QueryString<UriQuery>,
 ) -> ApiResult<Uri> {
     let record = find_database(&controller, &database).await?;
-    endpoints::find_endpoint(&controller, &record, &endpoint).await?;
+    names::find_endpoint(&controller, &record, &endpoint).await?;
     Ok(Json(uris::build_gateway_uri(
         &controller,
         uris::get_superuser_login(&record),

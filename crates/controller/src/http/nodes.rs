@@ -13,7 +13,7 @@ use crate::api::{Deleted, DrainProgress, DrainedNode, Installation, Node};
 use crate::controller::Controller;
 use crate::drain_progress::describe_remaining_work;
 use crate::request::RequestId;
-use crate::{drain_swaps, nodes, swap, views};
+use crate::{drain_swaps, names, nodes, swap, views};
 
 pub fn build_routes() -> OpenApiRouter<Arc<Controller>> {
     OpenApiRouter::new()
@@ -39,7 +39,7 @@ async fn drain_node(State(controller): Shared, request: RequestId, Path(node): P
 
 #[utoipa::path(get, path = "/v1/nodes/{node}/drain", responses((status = OK, body = DrainProgress)))]
 async fn get_drain_progress(State(controller): Shared, Path(node): Path<String>) -> ApiResult<DrainProgress> {
-    let node = nodes::find_node(&controller, &node).await?;
+    let node = names::find_node(&controller, &node).await?;
     let waiting_for = if node.is_draining { describe_remaining_work(&controller, &node).await? } else { Vec::new() };
     Ok(Json(DrainProgress { waiting_for }))
 }

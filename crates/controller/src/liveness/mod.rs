@@ -1,24 +1,22 @@
 //! Decides whether a node or a server is alive (journal/failure-detection.md).
 //!
 //! The invariant: slowness alone never ends a server that renews its lease and makes progress. [`decide_liveness`] is
-//! the only function that declares anything lost. It, `history` and `move_limits` perform no I/O, and `observer` collects
+//! the only function that declares anything lost. It, `history` and `move_limits` perform no I/O, and the module `observer` collects
 //! their evidence.
 
 mod history;
 mod move_limits;
-mod observer;
+mod observations;
 mod shared_probes;
 #[cfg(test)]
 mod simulation;
-mod storage_comparison;
 
 use std::time::Duration;
 
 use branchline_rpc::calls::gateway::HostPath;
 
 pub use self::move_limits::{FleetSize, MoveLimits};
-pub use self::observer::{Observer, assess_server, check_own_link, fetch_lease, observe_cluster, observe_server};
-pub use self::storage_comparison::{compare_hosts, find_storage_fault};
+pub use self::observations::{Comparison, ComparisonKey, Observations};
 
 /// A node, or a server with a symptom, that shows no progress for this long is hung.
 const HANG_TIMEOUT: Duration = Duration::from_secs(10);
@@ -153,7 +151,7 @@ pub struct HostSummary {
 }
 
 /// Tells whether most compute hosts look faulty. An unreachable host without servers, such as a retired one, is ignored.
-fn is_fault_widespread(hosts: impl Iterator<Item = HostSummary>) -> bool {
+pub fn is_fault_widespread(hosts: impl Iterator<Item = HostSummary>) -> bool {
     let hosts = hosts.filter(|host| host.is_reachable || host.has_servers);
     hosts.map(|host| if host.is_reachable && !host.reports_fault { -1 } else { 1 }).sum::<isize>() > 0
 }

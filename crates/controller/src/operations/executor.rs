@@ -12,8 +12,8 @@ use branchline_types::{Error, Result};
 use serde::Serialize;
 use tokio_util::task::AbortOnDropHandle;
 
-use super::record::{Operation, OperationRecord, Outcome, list_runnable};
 use crate::controller::{Controller, RETRY_DELAY};
+use crate::operation_records::{Operation, OperationRecord, Outcome, list_runnable};
 use crate::request::RequestId;
 use crate::{endpoints, restore, swap};
 

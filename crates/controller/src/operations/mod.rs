@@ -5,7 +5,6 @@
 //! conditional on its own record having none. See journal/operations.md.
 
 mod executor;
-mod record;
 
 use std::time::Duration;
 
@@ -14,9 +13,8 @@ use branchline_types::{DatabaseId, Error, Result};
 use serde::de::DeserializeOwned;
 
 pub use self::executor::{delete_finished_operations, execute_operations};
-use self::record::Outcome;
-pub use self::record::{Operation, OperationRecord};
 use crate::controller::{Controller, retry_until_timeout};
+use crate::operation_records::{Operation, OperationRecord, Outcome};
 use crate::request::RequestId;
 
 /// The interval at which a waiting request reads its record, because the cache is silent while etcd is unreachable.

@@ -14,10 +14,11 @@ use super::StepRunner;
 use super::replacements::{abandon_lost_successor, replace_lost_server};
 use crate::api::SwapCompute;
 use crate::controller::Controller;
-use crate::liveness::{FleetSize, MoveLimits, Symptom, observe_cluster, observe_server};
+use crate::liveness::{FleetSize, MoveLimits, Symptom};
+use crate::observer::{observe_cluster, observe_server};
 use crate::placement::Priority;
 use crate::request::RequestId;
-use crate::resources::CacheDemand;
+use crate::reservations::CacheDemand;
 use crate::{computes, drain_swaps, endpoints, swap};
 
 /// The command of an operation that failed during a route change has this long to repeat it.

@@ -8,7 +8,8 @@ use branchline_types::{ComputeId, Error, Result};
 use parking_lot::Mutex;
 
 use crate::controller::Controller;
-use crate::liveness::{Lease, Liveness, LossCause, MoveLimits, assess_server, compare_hosts, fetch_lease};
+use crate::liveness::{Lease, Liveness, LossCause, MoveLimits};
+use crate::observer::{assess_server, compare_hosts, fetch_lease};
 use crate::placement::{self, Priority};
 use crate::standbys::find_usable_standby;
 use crate::swap::build_abandonment;

@@ -11,9 +11,9 @@ use branchline_types::{BranchId, ComputeId, NodeName, Result};
 use super::StepRunner;
 use crate::controller::Controller;
 use crate::endpoints::WRITES_ENDPOINT;
-use crate::liveness::find_storage_fault;
+use crate::observer::find_storage_fault;
 use crate::placement::{self, Priority};
-use crate::resources::CacheDemand;
+use crate::reservations::CacheDemand;
 use crate::standbys::find_usable_standby;
 
 /// A new host must load the whole hot set, so a standby outlasts a brief fault of its own.

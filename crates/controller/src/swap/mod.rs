@@ -31,9 +31,9 @@ use crate::controller::{Controller, RETRY_DELAY, retry_until_timeout};
 use crate::dependencies::{self, Destinations};
 use crate::placement::{self, Priority};
 use crate::request::RequestId;
-use crate::resources::CacheDemand;
+use crate::reservations::CacheDemand;
 use crate::standbys::find_usable_standby;
-use crate::{computes, names, nodes};
+use crate::{computes, names};
 
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(300);
 const DEFAULT_FORCED_DRAIN_TIMEOUT: Duration = Duration::from_secs(10);
@@ -141,7 +141,7 @@ async fn build_assignment(
         }
         None => (spec.build_promotion(&controller.metadata, branch).await?, SwapPlan::Start),
     };
-    let transaction = nodes::require_undrained(controller, transaction, &node).await?;
+    let transaction = placement::require_undrained(controller, transaction, &node).await?;
     Ok((transaction.require_unchanged(&branch_record).require_current(&branch, current.as_ref()), (id, plan)))
 }
 
@@ -226,7 +226,7 @@ async fn choose_spec(
 }
 
 async fn check_agent(controller: &Controller, name: &str) -> Result<NodeName> {
-    let node = nodes::find_node(controller, name).await?;
+    let node = names::find_node(controller, name).await?;
     if !node.is_eligible_for(NodeRole::ComputeAgent) {
         let reason = "is not a reachable, undrained compute agent; see `branchline node list`";
         return Err(Error::refused(format!("node {name} {reason}")));
@@ -245,7 +245,7 @@ async fn probe_primary(controller: &Controller, primary: &ComputeSpec) -> Result
     // This controller's link can have returned just before the first check, so only a second failure is the server's.
     for _ in 0..2 {
         match retry_until_timeout(PROBE_TIMEOUT, send_probe).await {
-            Err(_) => crate::liveness::check_own_link(controller, &primary.node).await?,
+            Err(_) => crate::observer::check_own_link(controller, &primary.node).await?,
             state => return state,
         }
     }
@@ -272,7 +272,7 @@ async fn confirm_primary_state(
         let is_replaced = latest.is_none_or(|latest| latest.get_primary() != current.get_primary());
         if is_replaced
             || (is_overdue && is_forced)
-            || crate::liveness::assess_server(controller, current).await?.liveness.is_lost()
+            || crate::observer::assess_server(controller, current).await?.liveness.is_lost()
         {
             return Ok(PrimaryState::Unresponsive);
         }

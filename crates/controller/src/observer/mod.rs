@@ -1,7 +1,9 @@
 //! Collects the evidence for `decide_liveness` from the caches, the log servers, the gateways and the agents.
 
+mod storage_comparison;
+
 use std::collections::HashSet;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
 use branchline_metadata::records::{
@@ -11,50 +13,18 @@ use branchline_rpc::calls::ProbeNode;
 use branchline_rpc::calls::gateway::{HostPath, ProbeHostPath};
 use branchline_types::{BranchId, Error, Lsn, NodeName, Result};
 use futures::future::{OptionFuture, join_all};
-use parking_lot::Mutex;
 use rand::seq::IndexedRandom;
 use tokio::time::{sleep, timeout};
 
-use super::history::SymptomHistory;
-use super::shared_probes::SharedProbes;
-use super::storage_comparison::{Comparison, ComparisonKey, compare_hosts};
-use super::{
+pub use self::storage_comparison::{compare_hosts, find_storage_fault};
+use crate::controller::Controller;
+use crate::liveness::{
     HostSummary, Lease, Liveness, NodeEvidence, ServerEvidence, Symptom, decide_liveness, is_fault_widespread,
 };
-use crate::controller::Controller;
 
 const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
 /// Covers the election of another leader, whose probes then need the failure timeout.
 const ELECTION_TIMEOUT: Duration = Duration::from_secs(3);
-
-#[derive(Default)]
-pub struct Observer {
-    history: Mutex<SymptomHistory>,
-    /// As of the last `observe_cluster`.
-    is_fault_widespread: AtomicBool,
-    host_paths: SharedProbes<NodeName, Option<HostPath>>,
-    pub(super) comparisons: SharedProbes<ComparisonKey, Result<Comparison>>,
-}
-
-impl Controller {
-    fn get_node_evidence(&self, name: &NodeName) -> NodeEvidence {
-        match self.nodes.get_record(name) {
-            // A record that cannot be decoded is not probed, so only its servers' leases can tell.
-            None if self.nodes.require_complete(name).is_err() => NodeEvidence::Silent(Duration::ZERO),
-            None => NodeEvidence::Unregistered,
-            Some(node) if node.is_reachable => NodeEvidence::Answers,
-            Some(_) => NodeEvidence::Silent(self.clock.get_silence_duration(name)),
-        }
-    }
-
-    pub fn get_liveness(&self, name: &NodeName) -> Liveness {
-        decide_liveness(self.get_node_evidence(name), None)
-    }
-
-    pub fn is_reachable(&self, name: &NodeName) -> bool {
-        self.get_liveness(name) == Liveness::Alive
-    }
-}
 
 /// Call it before restarting a server whose agent `node` has failed a call. It returns `Unavailable`, on which clients try
 /// the next controller, if the node is `Unobservable`.
@@ -98,8 +68,8 @@ pub fn observe_cluster(controller: &Controller) {
         has_servers: used_hosts.contains(&node.name),
         reports_fault: reporting_hosts.contains(&node.name),
     });
-    controller.observer.is_fault_widespread.store(is_fault_widespread(hosts), Ordering::Relaxed);
-    controller.observer.history.lock().remove_unobserved_servers(Instant::now());
+    controller.observations.is_fault_widespread.store(is_fault_widespread(hosts), Ordering::Relaxed);
+    controller.observations.history.lock().remove_unobserved_servers(Instant::now());
 }
 
 fn find_symptom(controller: &Controller, compute: &ComputeRecord) -> Option<Symptom> {
@@ -123,11 +93,11 @@ fn find_symptom(controller: &Controller, compute: &ComputeRecord) -> Option<Symp
 
 /// Records the symptom of the primary of `compute`, and returns the evidence that needs no I/O.
 pub fn observe_server(controller: &Controller, compute: &ComputeRecord) -> ServerEvidence {
-    let (observer, symptom) = (&controller.observer, find_symptom(controller, compute));
+    let (observations, symptom) = (&controller.observations, find_symptom(controller, compute));
     ServerEvidence {
         symptom,
-        symptom_duration: observer.history.lock().record_symptom(compute.get_primary().id, symptom, Instant::now()),
-        is_fault_widespread: observer.is_fault_widespread.load(Ordering::Relaxed),
+        symptom_duration: observations.history.lock().record_symptom(compute.get_primary().id, symptom, Instant::now()),
+        is_fault_widespread: observations.is_fault_widespread.load(Ordering::Relaxed),
         ..ServerEvidence::default()
     }
 }
@@ -164,7 +134,7 @@ pub(super) fn list_reachable_gateways(controller: &Controller) -> Vec<NodeRecord
 
 /// The result is `None` if no gateway answers.
 fn start_path_probe(controller: &Controller, host: &NodeName) -> impl Future<Output = Option<HostPath>> + use<> {
-    controller.observer.host_paths.start_probe(host.clone(), || {
+    controller.observations.host_paths.start_probe(host.clone(), || {
         let gateways = list_reachable_gateways(controller);
         let (rpc, call) = (controller.context.rpc.clone(), ProbeHostPath { node: host.clone() });
         async move {
@@ -208,7 +178,7 @@ pub async fn assess_server(controller: &Controller, compute: &ComputeRecord) -> 
                 evidence.lease = survey.map(|(remaining, _)| Lease::from_remaining_duration(remaining));
                 lease_delay = None;
                 if let Some((remaining, lsn)) = survey {
-                    evidence.idle_duration = controller.observer.history.lock().record_commit(primary.id, lsn, Instant::now());
+                    evidence.idle_duration = controller.observations.history.lock().record_commit(primary.id, lsn, Instant::now());
                     // A successor must wait for the expiry anyway, so this wait costs a failover no time.
                     lease_delay = (evidence.lease == Some(Lease::Lapsing)).then(|| Box::pin(sleep(remaining)));
                 }
@@ -218,7 +188,7 @@ pub async fn assess_server(controller: &Controller, compute: &ComputeRecord) -> 
             }
             else => break,
         }
-        evidence.is_fault_widespread = controller.observer.is_fault_widespread.load(Ordering::Relaxed);
+        evidence.is_fault_widespread = controller.observations.is_fault_widespread.load(Ordering::Relaxed);
     }
     // The status of a silent host can be stale, so its storage is probed whether or not that reports a fault.
     if evidence.host_path == Some(HostPath::Answers)

@@ -12,11 +12,11 @@ use branchline_types::{BranchId, Error, NodeName, Result, ResultExt};
 use futures::future::{join_all, select_ok};
 use tokio::time::{Instant, sleep, timeout_at};
 
-use super::OwnStorageFault;
-use super::observer::list_reachable_gateways;
+use super::list_reachable_gateways;
 use crate::controller::Controller;
+use crate::liveness::{Comparison, ComparisonKey, OwnStorageFault};
 use crate::placement::{self, Priority};
-use crate::resources::CacheDemand;
+use crate::reservations::CacheDemand;
 
 const STORAGE_CHECK_TIMEOUT: Duration = Duration::from_secs(2);
 /// The least loaded hosts can share the fault, and a whole host's servers need several destinations.
@@ -25,20 +25,6 @@ const MAX_COMPARED_HOSTS: usize = 8;
 const MAX_FAILED_PROBE_DURATION: Duration = Duration::from_millis(600);
 const OVERLAP: Range<Duration> = Duration::from_millis(150)..Duration::from_millis(350);
 const OVERLAPPING_PROBE_COUNT: u32 = 2;
-
-#[derive(Clone, Default)]
-pub struct Comparison {
-    /// The hosts that reach the server's storage.
-    pub healthy_hosts: Vec<NodeName>,
-    pub own_fault: Option<OwnStorageFault>,
-}
-
-#[derive(Clone, PartialEq, Eq, Hash)]
-pub struct ComparisonKey {
-    suspect_host: Option<NodeName>,
-    other_hosts: BTreeSet<NodeName>,
-    page_servers: BTreeSet<NodeName>,
-}
 
 struct SuspectHost {
     node: NodeRecord,
@@ -106,7 +92,7 @@ pub async fn compare_hosts(
         });
         run_comparison(controller.context.rpc.clone(), call, suspect_host, other_hosts)
     };
-    controller.observer.comparisons.start_probe(key.clone(), build_probe).await
+    controller.observations.comparisons.start_probe(key.clone(), build_probe).await
 }
 
 /// The other hosts must reach the same storage nodes both before and after `suspect_host` fails to, so that a storage

@@ -1,0 +1,35 @@
+//! What `observer` keeps between its calls.
+
+use std::collections::BTreeSet;
+use std::sync::atomic::AtomicBool;
+
+use branchline_rpc::calls::gateway::HostPath;
+use branchline_types::{NodeName, Result};
+use parking_lot::Mutex;
+
+use super::OwnStorageFault;
+use super::history::SymptomHistory;
+use super::shared_probes::SharedProbes;
+
+#[derive(Default)]
+pub struct Observations {
+    pub history: Mutex<SymptomHistory>,
+    /// As of the last `observe_cluster`.
+    pub is_fault_widespread: AtomicBool,
+    pub host_paths: SharedProbes<NodeName, Option<HostPath>>,
+    pub comparisons: SharedProbes<ComparisonKey, Result<Comparison>>,
+}
+
+#[derive(Clone, Default)]
+pub struct Comparison {
+    /// The hosts that reach the server's storage.
+    pub healthy_hosts: Vec<NodeName>,
+    pub own_fault: Option<OwnStorageFault>,
+}
+
+#[derive(Clone, PartialEq, Eq, Hash)]
+pub struct ComparisonKey {
+    pub suspect_host: Option<NodeName>,
+    pub other_hosts: BTreeSet<NodeName>,
+    pub page_servers: BTreeSet<NodeName>,
+}
