@@ -27,22 +27,27 @@ A host can also reach a copy at the recorded name and endpoints, such as through
 process's first upload. It accepted the copy while no backup was confirmed, and a log server's own fallback backup to the copy would
 have counted as evidence. Its listings also delayed uploads.
 
-Now a log server or page server stores an object with a random name, and uploads no WAL or layer until a controller has found it. That needs no
+Now a log server or page server stores an object with a random name, and uploads no WAL or layer until controllers have found it. That needs no
 backup. Uploading at once and only delaying the trimming was rejected again: a restarted server drops what etcd calls archived.
 
 **Cost.** One etcd read at a node's start, and one write at a controller's. A node with another location starts up to 2 s later. A log server or
-page server that starts while all controllers are down keeps its data in its journal or spool until one returns.
+page server that starts without them keeps its data in its journal or spool until they return.
 
 **Tests.** `log_servers_with_copy_at_the_buckets_address_lose_no_commit`, `copy_at_the_buckets_address_loses_no_commit_while_backups_fail`,
 `log_servers_with_copy_of_the_bucket_lose_no_commit`, `controller_and_page_server_store_nothing_in_copy_of_the_bucket`
 and `stopped_cluster_moves_to_copy_of_its_bucket`.
 
-**Still open.** A controller that reaches the copy verifies a log server on it, if the other controllers are silent for 1 s
-(`controller_on_a_copy_of_the_bucket_verifies_no_log_server`). None of these was built:
+**A controller on the copy.** At first one controller's answer sufficed if the others were silent for 1 s. One that reached the copy then
+verified a log server on it (`controller_on_a_copy_of_the_bucket_verifies_no_log_server`).
 
-|Option|Objection|
+|Option|Result|
 |---|---|
+|A majority of the registered controllers|Chosen: any two verified nodes then share a controller. The old controllers would never answer after `metadata restore` on new machines, so that command removes them. With one of two controllers down, a restarted node uploads nothing until it returns or is removed|
 |A longer wait for the other controllers|Elapsed time still decides|
-|A majority of the registered controllers|After `metadata restore` on new machines, the old controllers never answer, and nothing is uploaded until they are removed|
 |Also require the object that the previous verified node wrote|It leaves the first node after the copy, and one lost object could stop all uploads|
-|Keep asking silent controllers, and recycle no journal until all have agreed|The next to try. A restarted server must then not drop what etcd calls archived|
+|Upload, keep asking silent controllers, and recycle no journal until all have agreed|etcd would name objects that only the copy has, so the branch would stay down|
+
+**A cluster restored from a copy.** Log servers with that cluster's file and the same `cluster_secret` found a later branch absent from etcd, confirmed their own
+fallback backup, and recycled its WAL. The case gave them 12 s, which rarely sufficed, so it looked flaky. With 30 s it failed at the first attempt
+(`log_servers_keep_their_journals_in_restored_copy_with_same_secret`). Recycling now needs the verified bucket too. That cluster's own running controllers
+would confirm it, so it still needs its own secret.

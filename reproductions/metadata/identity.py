@@ -673,7 +673,7 @@ def get_secret_line(cluster):
 @define_case(timeout_seconds=240)
 def check_log_servers_keep_their_journals_in_restored_copy_with_same_secret(context):
     """Trigger: a second cluster with the same cluster_secret is restored from a copy of the bucket, and the log servers
-    run for 12 s with that cluster's file.
+    run for 30 s with that cluster's file.
 
     Control: they run with their own file. A log server that refuses to start is correct too.
     """
@@ -700,7 +700,7 @@ def check_log_servers_keep_their_journals_in_restored_copy_with_same_secret(cont
         start_extra_node(context, cluster, "log-server", name, FIRST_PROXY_PORT + 2 * index, name, path)
         for index, name in enumerate(cluster.list_nodes("log-server"))
     ]
-    time.sleep(12)
+    time.sleep(30)
     for process in processes:
         stop_extra_node(process)
     # A refusal to return to the first cluster is lifted as docs/operations.md describes.

@@ -4,7 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use branchline_metadata::migrations::{build_migrated_copy, get_latest_format};
-use branchline_metadata::records::{ArchivingRecord, BranchRecord, ClusterRecord, LogRecord, UNDO_WINDOW};
+use branchline_metadata::records::{
+    ArchivingRecord, BranchRecord, ClusterRecord, LogRecord, NodeRecord, NodeRole, UNDO_WINDOW,
+};
 use branchline_metadata::store::{Condition, Operation};
 use branchline_metadata::{KEY_ROOT, Metadata, Record, Transaction, decode_whole_record, format_key};
 use branchline_types::{ClusterId, Error, Result, Timestamp};
@@ -98,6 +100,13 @@ impl MetadataSnapshot {
         // An operation can have failed after the backup, and must not act once its command has reported that.
         let operation_prefix = format!("{KEY_ROOT}{}/", branchline_metadata::records::OPERATIONS_TABLE);
         backup.entries.retain(|key, _| !key.starts_with(&operation_prefix));
+        // Controllers register again. Those that never return must not count in the majority that verifies a node's bucket.
+        let node_prefix = format_key::<NodeRecord>(&());
+        backup.entries.retain(|key, value| {
+            let node = value.as_ref().filter(|_| key.starts_with(&node_prefix));
+            let node = node.and_then(|value| decode_whole_record::<NodeRecord>(key, value.as_bytes()).ok());
+            node.is_none_or(|node| node.role != NodeRole::Controller)
+        });
         // The backup can lack the protection or the endpoint that has kept a branch from expiring.
         let min_expiry = Timestamp::now() + UNDO_WINDOW;
         update_records(&mut backup, &mut unknown_records, |branch: &mut BranchRecord| {

@@ -3,7 +3,7 @@
 use std::convert::Infallible;
 use std::path::Path;
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use branchline_metadata::records::HostResources;
@@ -36,6 +36,7 @@ define_call!(ProbeObjectStore => bool);
 pub struct NodeHealth {
     pub(crate) links: Arc<Mutex<LinkStatus>>,
     pub(crate) has_etcd_alarm: Arc<AtomicBool>,
+    is_bucket_unverified: Arc<AtomicBool>,
     pub(crate) resources: Option<HostResources>,
 }
 
@@ -48,6 +49,15 @@ impl NodeHealth {
 
     pub fn report_stop(&self) {
         self.links.lock().is_stopping = true;
+    }
+
+    pub fn set_bucket_verified(&self, is_verified: bool) {
+        self.is_bucket_unverified.store(!is_verified, Ordering::Relaxed);
+    }
+
+    /// Returns false while the controllers have not confirmed that this node reaches their bucket.
+    pub fn is_bucket_verified(&self) -> bool {
+        !self.is_bucket_unverified.load(Ordering::Relaxed)
     }
 
     /// It never returns.

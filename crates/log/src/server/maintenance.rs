@@ -6,8 +6,9 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
+use branchline_metadata::Versioned;
 use branchline_metadata::records::{ClusterRecord, Epoch, LogCursor, LogRecord};
-use branchline_metadata::{Metadata, Versioned};
+use branchline_node::NodeContext;
 use branchline_types::{BranchId, Result};
 use tokio::sync::Semaphore;
 use tokio_util::task::AbortOnDropHandle;
@@ -63,19 +64,20 @@ async fn wait_for_excess_segments(store: &Arc<Store>) -> Result<usize> {
     }
 }
 
-pub async fn maintain_journal(metadata: &Metadata, store: &Arc<Store>) -> Infallible {
+pub async fn maintain_journal(context: &NodeContext, store: &Arc<Store>) -> Infallible {
     let preallocate_segments = || {
         let store = store.clone();
         run_blocking(move || store.journal.preallocate_segments())
     };
     let recycle_segments = || async {
         let mut free_segments = store.journal.list_free_segments();
-        if free_segments.is_empty() {
+        // The etcd of a cluster that was restored from a copy of the bucket lacks later branches, whose chunks look free.
+        if free_segments.is_empty() || !context.health.is_bucket_verified() {
             return Ok(());
         }
         // A backup that lacks the record which freed a chunk, such as a later archive end, still needs that chunk.
         tokio::select! {
-            result = metadata.wait_for_backup() => result?,
+            result = context.metadata.wait_for_backup() => result?,
             excess_count = wait_for_excess_segments(store) => {
                 free_segments.truncate(excess_count?);
                 tracing::warn!(segment_count = free_segments.len(), "recycling archived WAL that no metadata backup names");

@@ -65,7 +65,7 @@ pub async fn run_service(context: NodeContext, listeners: Listeners, config: Con
         result = connection::accept_connections(listeners.data, store.clone(), context.clone()) => result,
         result = context.serve_control(listeners.control, axum::Router::new()) => result,
         never = maintenance::maintain_branches(&client, &store, config) => match never {},
-        never = maintenance::maintain_journal(&context.metadata, &store) => match never {},
+        never = maintenance::maintain_journal(&context, &store) => match never {},
         never = redundancy::join_closed_epochs(&client, &store) => match never {},
         never = capacity::report_remaining_time(&store) => match never {},
         never = back_up_metadata(&context.metadata, &context.objects, UploadTrigger::Fallback) => match never {},

@@ -1,4 +1,4 @@
-//! Keeps a process from storing layers or WAL until a controller has found one of its objects.
+//! Keeps a process from storing layers or WAL until most controllers have found one of its objects.
 //!
 //! This host may reach a copy of the bucket at the recorded address, or a controller may be about to move the cluster.
 //! Journals are trimmed only for objects that etcd names, and so only for uploads to a verified bucket.
@@ -23,7 +23,7 @@ const DATABASES_PREFIX: &str = "databases/";
 const CHALLENGE_PREFIX: &str = "bucket-checks/";
 const RETRY_DELAY: Duration = Duration::from_millis(500);
 const REPLY_TIMEOUT: Duration = Duration::from_secs(15);
-/// After one controller has found the object, the others have this long to disagree.
+/// After a majority of the controllers has found the object, the others have this long to disagree.
 const REPLY_GRACE_PERIOD: Duration = Duration::from_secs(1);
 /// An upload waits this long for a verification that has no result yet.
 const UPLOAD_WAIT_TIMEOUT: Duration = Duration::from_secs(3);
@@ -44,6 +44,7 @@ pub fn start_upload_check(bucket: &ClusterBucket, context: NodeContext) {
     let (state, receiver) =
         watch::channel(CheckState::Pending(Error::unavailable("the object store has not answered")));
     bucket.set_upload_check(Arc::new(FirstUploadCheck(receiver)));
+    context.health.set_bucket_verified(false);
     tokio::spawn(async move {
         let path = format!("{CHALLENGE_PREFIX}{:032x}", rand::random::<u128>());
         while *state.borrow() != CheckState::Verified {
@@ -59,22 +60,27 @@ pub fn start_upload_check(bucket: &ClusterBucket, context: NodeContext) {
             }
             sleep(RETRY_DELAY).await;
         }
+        context.health.set_bucket_verified(true);
     });
 }
 
-/// One controller that lacks `path` suffices for a refusal, because either side can be the one with the copy.
+/// More than half of the registered controllers must find `path`, so any two verified nodes share a controller's bucket.
+///
+/// One controller that lacks it suffices for a refusal, because either side can be the one with the copy.
 async fn ask_controllers(context: &NodeContext, path: &str) -> Result<CheckState> {
-    let nodes = context.metadata.list_known_records::<NodeRecord>(&()).await?;
+    let mut controllers = context.metadata.list_known_records::<NodeRecord>(&()).await?;
+    controllers.retain(|node| node.role == NodeRole::Controller);
     let request = &HasObject { path: path.to_owned() };
     let mut calls = FuturesUnordered::new();
-    for node in nodes.into_iter().filter(|node| node.role == NodeRole::Controller) {
+    for node in &controllers {
         calls.push(async move { (context.rpc.send_call(&node.control_address, request, REPLY_TIMEOUT).await, node) });
     }
-    let mut result = Err(Error::unavailable("no controller that reaches the object store has answered"));
+    let mut unconfirmed_names: Vec<_> = controllers.iter().map(|node| node.name.0.as_str()).collect();
+    let has_majority = |unconfirmed_count: usize| unconfirmed_count * 2 < controllers.len();
     let mut deadline = Instant::now() + REPLY_TIMEOUT;
     while let Ok(Some((reply, node))) = timeout_at(deadline, calls.next()).await {
         match reply {
-            Ok(true) => (result, deadline) = (Ok(CheckState::Verified), Instant::now() + REPLY_GRACE_PERIOD),
+            Ok(true) => unconfirmed_names.retain(|name| *name != node.name.0),
             Ok(false) => {
                 return Ok(CheckState::Refused(Error::unavailable(format!(
                     "{} does not find the object {path} of {}, so one of them reaches a copy of the bucket",
@@ -83,8 +89,17 @@ async fn ask_controllers(context: &NodeContext, path: &str) -> Result<CheckState
             }
             Err(_) => {}
         }
+        if has_majority(unconfirmed_names.len()) {
+            deadline = deadline.min(Instant::now() + REPLY_GRACE_PERIOD);
+        }
     }
-    result
+    if has_majority(unconfirmed_names.len()) {
+        return Ok(CheckState::Verified);
+    }
+    Err(Error::unavailable(format!(
+        "more than half of the controllers must confirm it, and {unconfirmed_names:?} have not; restore them and their \
+         access to the object store, or run `branchline node remove` for retired ones"
+    )))
 }
 
 async fn run_check(context: &NodeContext, path: &str) -> Result<CheckState> {
