@@ -130,13 +130,17 @@ def check_page_servers_survive_deep_ancestry(context):
     cluster = context.start_cluster("--page-servers", 2, "--object-latency", "none")
     run_query(cluster.create_database("shop"), "CREATE TABLE orders AS SELECT 1 AS id")
     run_query(cluster.create_database("tests", cache_size="8MB"), "CREATE TABLE runs (number int)")
+    deletions = []
     for number in range(1, ANCESTOR_COUNT + 1):
         parent = f"run-{number - 1}" if context.should_inject_fault and number > 1 else "main"
         cluster.require_command("branch", "create", f"tests/run-{number}", "--from", parent)
         result = try_query(cluster.get_uri(f"tests/run-{number}"), f"INSERT INTO runs VALUES ({number})")
         require_equal(f"insert on run-{number}", result, "INSERT 0 1")
         if number > 1:
-            cluster.require_command("branch", "delete", f"tests/run-{number - 1}")
+            # A deletion waits for a metadata backup, which it shares with the next branch's start.
+            deletions.append(start_thread(cluster.require_command, "branch", "delete", f"tests/run-{number - 1}"))
+    for deletion in deletions:
+        deletion.result()
     page_servers, exited_servers = cluster.list_nodes("page-server"), []
     for _ in range(2):
         for name in page_servers:

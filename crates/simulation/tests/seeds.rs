@@ -48,12 +48,29 @@ fn a_deletion_completes_after_a_crash_at_each_of_its_steps() {
     assert!(has_passed && crash_count > 3, "{output}");
 }
 
+fn expect_no_loss(storage_fault: &str) {
+    let (has_passed, output) = run_simulation(&["--storage-fault", storage_fault, "--seeds", "0..4", "--jobs", "2"]);
+    assert!(has_passed, "{output}");
+}
+
 #[test]
-fn no_repair_or_restore_loses_data() {
-    for fault in ["not-found", "hidden-layers", "spooled-layers", "metadata-loss"] {
-        let (has_passed, output) = run_simulation(&["--storage-fault", fault, "--seeds", "0..4", "--jobs", "2"]);
-        assert!(has_passed, "{fault}: {output}");
-    }
+fn false_not_found_reply_loses_no_data() {
+    expect_no_loss("not-found");
+}
+
+#[test]
+fn repair_of_hidden_layers_loses_no_data() {
+    expect_no_loss("hidden-layers");
+}
+
+#[test]
+fn loss_of_spooled_layers_loses_no_data() {
+    expect_no_loss("spooled-layers");
+}
+
+#[test]
+fn metadata_restore_loses_no_data() {
+    expect_no_loss("metadata-loss");
 }
 
 #[test]
