@@ -40,8 +40,10 @@ and the same time always selects the same branch.
 A branch that was deleted with a lost log made each search fail after 62 s, with advice to recover it. Skipping it could select the wrong
 transaction, so the read of an earlier branch has a timeout, after which the refusal names the current branch.
 
-Only commits make an XID ambiguous. Refusing each XID that the current branch has not committed would also catch one that it has
-rolled back, but would reject every unambiguous XID of an earlier branch.
+At first only commits made an XID ambiguous, so one that the current branch had rolled back selected an earlier branch's commit.
+Refusing each XID that the current branch has not committed would reject every unambiguous XID of an earlier branch. Such a commit is
+now refused if another branch's XID counter has passed it. A running transaction may have written no WAL, so the current server
+writes a time barrier first. If it cannot, the XID counts as assigned.
 
 ## Data of earlier releases
 

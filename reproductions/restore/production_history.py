@@ -259,3 +259,23 @@ def check_xid_that_current_branch_rolled_back_selects_no_earlier_commit(context)
     with connection.transaction(force_rollback=context.should_inject_fault):
         [(xid,)] = run_statement(connection, insertion)
     assert_candidates(cluster.run_command("restore", "shop", "--before-xid", xid), "main", "first")
+
+
+@define_case(timeout_seconds=120)
+def check_xid_that_current_branch_still_runs_selects_no_earlier_commit(context):
+    """An XID has committed on main, and writes has left it.
+
+    Trigger: an open transaction of the next branch has it, and has written no WAL. Control: that branch has not reached it.
+    """
+    database = Database(context, CREATE_ORDERS, cluster_flags=FAST_STORAGE_FLAGS)
+    cluster, early_time = database.cluster, format_time(time.time())
+    insertion = "INSERT INTO orders DEFAULT VALUES RETURNING pg_current_xact_id()::text"
+    [(last_xid,)] = run_query(database.writes_uri, *[insertion] * 100)
+    cluster.require_command("restore", "shop", "--at", early_time, "--name=first", "--route=writes")
+    connection = context.open_connection(database.writes_uri)
+    run_statement(connection, "BEGIN")
+    [(xid,)] = run_statement(connection, "SELECT pg_current_xact_id()::text")
+    if context.should_inject_fault:
+        assert_candidates(cluster.run_command("restore", "shop", "--before-xid", xid), "main", "first")
+    else:
+        assert_equal("parent", cluster.require_command("restore", "shop", "--before-xid", last_xid)["parent"], "main")

@@ -9,6 +9,8 @@ use std::time::Duration;
 use branchline_gateway::WRITES_ENDPOINT;
 use branchline_metadata::Versioned;
 use branchline_metadata::records::{BranchRecord, DatabaseRecord, EndpointRecord};
+use branchline_rpc::calls::agent::WriteTimeBarrier;
+use branchline_rpc::calls::history::GetNextXid;
 use branchline_types::{BranchId, Error, ErrorKind, ForkPoint, Lsn, Result, ResultExt, Timestamp};
 use futures::{StreamExt, TryStreamExt, stream};
 
@@ -16,11 +18,12 @@ use crate::api::{Target, WRITES_BRANCH};
 use crate::controller::Controller;
 use crate::names::{find_endpoint, wait_for_settled_writes};
 use crate::writes_history::WritesHistory;
-use crate::{names, targets};
+use crate::{computes, first_shard, names, targets};
 
 pub const MAX_CONCURRENT_BRANCHES: usize = 16;
 /// An earlier branch of `writes` can stay unreadable for the whole retention, if it was deleted with a damaged log.
 const EARLIER_BRANCH_TIMEOUT: Duration = Duration::from_secs(15);
+const BARRIER_TIMEOUT: Duration = Duration::from_secs(10);
 
 pub struct ResolvedSource {
     /// It can be deleted, if it has had `writes`.
@@ -182,7 +185,8 @@ impl<'a> Production<'a> {
         Err(self.build_refusal(problem, branches.iter().map(|branch| self.describe_branch(branch))))
     }
 
-    /// Returns the current branch if no branch has the commit of the 64-bit `xid`.
+    /// Returns the current branch if no branch has the commit of the 64-bit `xid`. A commit that the current branch lacks is
+    /// selected only if no other branch has assigned its XID.
     pub async fn find_branch_with_commit(&self, xid: u64) -> Result<Versioned<BranchRecord>> {
         let ids = self.history.list_branches_since(self.oldest_time);
         let mut branches = self.load_candidates(&ids, &format!("XID {xid}")).await?;
@@ -203,6 +207,16 @@ impl<'a> Production<'a> {
                 result => commits.extend(result?.map(|commit| (branch, commit.end))),
             }
         }
+        let committing_ids: HashSet<_> = commits.iter().map(|(branch, _)| branch.id).collect();
+        let mut other_uses = Vec::new();
+        if !commits.is_empty() && !committing_ids.contains(&self.history.get_current_branch()) {
+            for branch in branches.iter().filter(|branch| !committing_ids.contains(&branch.id)) {
+                if self.read_candidate(branch, Box::pin(self.may_have_assigned_xid(branch, xid))).await?? {
+                    other_uses
+                        .push(format!("{}: no commit; it can be running or rolled back", self.describe_branch(branch)));
+                }
+            }
+        }
         // Of the branches that share a commit, the one that had `writes` at its time stays.
         commits.sort_by_key(|(branch, end)| {
             !self.history.list_branches(&(end.commit_time..=end.commit_time)).contains(&branch.id)
@@ -211,14 +225,29 @@ impl<'a> Production<'a> {
         commits.retain(|(branch, end)| positions.insert((branch.find_log(end.lsn), end.lsn)));
         match commits.len() {
             0 => refusal.map_or(Ok(branches.remove(0)), Err),
-            1 => Ok(commits.remove(0).0),
+            1 if other_uses.is_empty() => Ok(commits.remove(0).0),
             _ => Err(self.build_refusal(
-                format!("different transactions have committed with XID {xid} on the branches that have had writes"),
+                format!("different transactions have XID {xid} on the branches that have had writes"),
                 commits
                     .iter()
-                    .map(|(branch, end)| format!("{}: commit at {}", self.describe_branch(branch), end.commit_time)),
+                    .map(|(branch, end)| format!("{}: commit at {}", self.describe_branch(branch), end.commit_time))
+                    .chain(other_uses),
             )),
         }
+    }
+
+    async fn may_have_assigned_xid(&self, branch: &BranchRecord, xid: u64) -> Result<bool> {
+        let controller = self.controller;
+        if branch.id == self.history.get_current_branch() {
+            // The log can lack a running transaction's XID until a barrier records a greater one.
+            let barrier = WriteTimeBarrier { branch: branch.id, time: controller.clock.get_time() };
+            if computes::call_agent(controller, branch.id, &barrier, BARRIER_TIMEOUT).await.is_err() {
+                return Ok(true);
+            }
+        }
+        let lsn = controller.log.get_head_without_restart(branch.id).await?.lsn;
+        let call = GetNextXid { branch: branch.find_log(lsn), lsn };
+        Ok(xid < first_shard::call_first_shard(controller, self.database.id, &call).await?)
     }
 
     /// Returns the current branch, unless an earlier one has other WAL at `lsn`. The current branch is a candidate even

@@ -27,6 +27,7 @@ pub fn build_routes(attachments: Arc<Attachments>) -> Router {
         .add_handler(crate::history::count_commits)
         .add_handler(crate::history::describe_fork)
         .add_handler(crate::history::find_prepared_xid)
+        .add_handler(crate::history::get_next_xid)
         .add_handler(crate::history::list_sequence_rewinds)
         .add_handler(crate::history::has_unfinished_prepared)
         .add_handler(crate::history::list_run_commits)

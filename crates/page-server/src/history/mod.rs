@@ -40,7 +40,7 @@ pub use rewinds::{has_unfinished_prepared, list_sequence_rewinds};
 pub use search::{count_commits, list_run_commits, search_history};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-pub use xids::{find_prepared_xid, widen_xids};
+pub use xids::{find_prepared_xid, get_next_xid, widen_xids};
 
 use crate::attachment::Attachments;
 

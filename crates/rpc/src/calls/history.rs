@@ -78,6 +78,14 @@ pub struct WidenXids {
 }
 define_call!(WidenXids => Vec<u64>);
 
+/// Returns a 64-bit XID that exceeds every XID in the history up to `lsn`, which is in the own log of `branch`.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct GetNextXid {
+    pub branch: BranchId,
+    pub lsn: Lsn,
+}
+define_call!(GetNextXid => u64);
+
 /// Returns the transaction that is prepared at `lsn` and has the XID, as its own or as a subtransaction's.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct FindPreparedXid(pub LoggedXid);
