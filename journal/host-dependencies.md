@@ -43,5 +43,23 @@ CI replaces `ucol_getVersion` in a copy of the pinned installation. No second li
 
 Each attempt of a swap logged in to every database, and gave up after 3 s. The blocked backend stayed, so a prepared
 `ALTER DATABASE ... RENAME` filled `max_connections` within a minute (`server_without_xids_is_restored_after_its_last_commit_and_swapped`).
-The agent now waits for such locks in `pg_locks` before it logs in. A database that a prepared transaction has locked keeps its last
-list, which is empty if this server has never read it. Refusing that swap would keep a server without XIDs from being replaced.
+The agent waits for a lock on the database itself in `pg_locks` before it logs in. Waiting also for locks on its catalogs made
+`VACUUM FULL pg_largeobject` block a swap, and missed the first login. `LoginLimit` bounds all of the agent's logins instead.
+
+## Catalogs that were not read
+
+Four cases lost a library with exit code 0, because an outdated list stood in for the catalogs: a stopped branch had its parent's
+record, a locked database its last list, `--force` the last list of every database, and a prepared transaction's DDL is invisible.
+
+|Option|Judgment|
+|---|---|
+|Refuse the swap|A server without XIDs, or with a damaged catalog, could not be replaced even on an equal host|
+|Write an exact record at each stop|It misses branches that never ran, crashes and prepared transactions|
+|Start every stopped branch|10,000 starts for each ordinary patch|
+|Presume that they use all that the old server provides|Chosen. It needs no second comparison, and an ordinary patch passes. Stopped branches start only if the new installation lacks something|
+
+The presumption does not cover a library that is named by an absolute path.
+
+A restore to before a completed change of ICU found 1,568 of 3,000 keys. Reading the catalogs at every restore would put a login to each
+database on its path. So `CollationChangeRecord` marks a database for good when a swap accepts a change, or when a server lists a
+mismatch, a new version or the end of a collation's use. Only such a database's restores wait for the listing.

@@ -11,7 +11,7 @@ use branchline_rpc::calls::access::ListRoleMemberships;
 use branchline_rpc::calls::agent::*;
 use branchline_rpc::calls::archiving::CheckArchiveTimeline;
 use branchline_rpc::calls::conditional::{Conditional, WaitForConditionalCalls};
-use branchline_rpc::calls::dependencies::{ListRequirements, ProbeDependencies};
+use branchline_rpc::calls::dependencies::{ListRequirements, PresumeRequirements, ProbeDependencies};
 use branchline_rpc::calls::subscriptions::{DisableSubscriptions, ListDisabledSubscriptions};
 use branchline_types::{Error, Result};
 use tokio::time::timeout;
@@ -142,6 +142,9 @@ pub fn build_routes(agent: &Arc<Agent>) -> Router {
                 agent.servers.installations.open_installation(directory).await?;
             }
             agent.servers.dependency_prober.probe_host(&agent.servers, directory.as_deref(), &dependencies).await
+        })
+        .add_handler(|agent, PresumeRequirements { directory, reason }| async move {
+            agent.servers.dependency_prober.presume_requirements(&agent.servers, directory.as_deref(), &reason).await
         })
         .add_handler(|agent, ProbePrimary { compute }| async move {
             // The agent may not have seen a new assignment yet.

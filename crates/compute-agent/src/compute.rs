@@ -42,8 +42,6 @@ pub struct Compute {
     pub switch_lock: Mutex<()>,
     /// The replacement of the last forced attempt. Unforced attempts for it yield `switch_lock`.
     pub forced_replacement: parking_lot::Mutex<Option<ComputeId>>,
-    /// Held during a login that lists the locks on catalogs.
-    pub lock_listing_permit: Arc<Mutex<()>>,
     has_stopped: watch::Sender<bool>,
 }
 
@@ -60,7 +58,6 @@ impl Compute {
             standby_requests,
             switch_lock: Mutex::new(()),
             forced_replacement: Default::default(),
-            lock_listing_permit: Arc::default(),
             has_stopped: watch::Sender::new(false),
         };
         (compute, receiver)

@@ -3,9 +3,10 @@
 use std::path::PathBuf;
 use std::time::Duration;
 
-use branchline_metadata::records::{BranchRecord, ComputeRecord, ComputeSpec, ComputeState};
+use branchline_metadata::records::{BranchRecord, ComputeRecord, ComputeSpec, ComputeState, EndpointRecord};
 use branchline_metadata::{RecordKey, Transaction};
 use branchline_rpc::Call;
+use branchline_rpc::calls::agent::StopIdleCompute;
 use branchline_types::{BranchId, ComputeId, Error, NodeName, Result, Timestamp};
 
 use crate::controller::{Controller, retry_until_timeout};
@@ -15,6 +16,7 @@ use crate::placement::{self, Priority};
 use crate::standbys::find_restore_standby;
 
 const START_TIMEOUT: Duration = Duration::from_secs(60);
+const IDLE_STOP_TIMEOUT: Duration = Duration::from_secs(15);
 const STOP_TIMEOUT: Duration = Duration::from_secs(10);
 
 pub struct RunningCompute {
@@ -236,4 +238,24 @@ pub async fn call_started_server<C: Call>(
     };
     let result = tokio::time::timeout(timeout, retry_until_timeout(RETRY_TIMEOUT, send_request)).await;
     result.map_err(|_| Error::unavailable(format!("the server did not answer within {timeout:?}")))?
+}
+
+/// Only the agent can exclude a login between the last check and the stop.
+pub async fn stop_idle_compute(controller: &Controller, compute: &ComputeRecord) -> Result<()> {
+    let branch = compute.branch;
+    let branch_revision = controller.metadata.get_required::<BranchRecord>(&branch).await?.revision;
+    let endpoints = controller.metadata.list_records::<EndpointRecord>(&branch.get_database()).await?;
+    // A route change seals the log of a previous branch without an assigned server, which would interrupt a clean stop.
+    let is_target =
+        endpoints.iter().any(|record| record.branch == branch || record.unfenced_branches.contains(&branch));
+    if is_target && !is_database_deleted(controller, branch) {
+        return Ok(());
+    }
+    tracing::info!(%branch, "stopping an idle server");
+    let call = StopIdleCompute { branch, compute: compute.get_primary().id, branch_revision };
+    controller.call_node(&compute.get_primary().node, &call, IDLE_STOP_TIMEOUT).await
+}
+
+pub fn is_database_deleted(controller: &Controller, branch: BranchId) -> bool {
+    controller.databases.get_record(&branch.get_database()).is_some_and(|record| record.deleted_at.is_some())
 }

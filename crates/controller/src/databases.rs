@@ -250,6 +250,7 @@ pub fn build_deletion(database: DatabaseId, now: Timestamp) -> Transaction {
     crate::branches::delete_branch_records(Transaction::new(), &database)
         .delete_records::<DatabaseRecord>(&database)
         .delete_records::<CreationRecord>(&database)
+        .delete_records::<CollationChangeRecord>(&database)
         .delete_records::<HorizonAdvanceRecord>(&database)
         .delete_records::<BranchNameRecord>(&database)
         .delete_records::<EndpointRecord>(&database)

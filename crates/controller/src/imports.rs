@@ -187,7 +187,7 @@ async fn check_dependencies(
     }
     let checks = agents.iter().map(|agent| async {
         let host =
-            crate::dependencies::probe_host(controller, &agent.name, directory.as_deref(), &requirements).await?;
+            crate::dependency_checks::probe_host(controller, &agent.name, directory.as_deref(), &requirements).await?;
         check_host(&agent.name, &host, &requirements, false)
     });
     try_join_all(checks).await.map(drop)

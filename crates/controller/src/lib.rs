@@ -27,6 +27,7 @@ mod controller;
 mod database_deletion;
 mod databases;
 mod dependencies;
+mod dependency_checks;
 mod drain_progress;
 mod drain_swaps;
 mod endpoint_transfer;

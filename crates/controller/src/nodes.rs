@@ -43,7 +43,7 @@ pub async fn drain_node(controller: &Controller, request: &RequestId, name: &str
             )));
         }
         if node.role == NodeRole::ComputeAgent {
-            crate::dependencies::check_drain(controller, &node.name).await?;
+            crate::dependency_checks::check_drain(controller, &node.name).await?;
         }
         let draining = NodeRecord { is_draining: true, ..node.value.clone() };
         // Concurrent drains must not count each other's nodes.

@@ -17,7 +17,7 @@ use crate::controller::Controller;
 use crate::endpoint_transfer::{self, LoginPolicy};
 use crate::placement::Priority;
 use crate::request::RequestId;
-use crate::{branches, computes, endpoints, first_shard, names, sources};
+use crate::{branches, computes, dependency_checks, endpoints, first_shard, names, sources};
 
 const MAX_WARMING_WAIT: Duration = Duration::from_secs(60);
 /// How long a completed restore waits for its `RestoredState`.
@@ -114,13 +114,14 @@ async fn route_to_branch(
         }
         Ok(())
     };
-    let (rollback_result, start_result, login_result, record) = tokio::join!(
+    let (rollback_result, start_result, login_result, collation_result, record) = tokio::join!(
         roll_back_excluded_transaction(controller, branch, options.target),
         wait_for_warming(controller, branch, get_warming_wait(options)),
         prepare_logins,
+        check_collations(controller, branch),
         controller.metadata.get_required::<BranchRecord>(&branch)
     );
-    start_result.and(rollback_result).and(login_result)?;
+    start_result.and(rollback_result).and(login_result).and(collation_result)?;
     let route = SetEndpoint {
         branch: record?.value.name,
         timeout_millis: None,
@@ -155,6 +156,18 @@ async fn route_to_branch(
         }
     }
     Ok(left_behind)
+}
+
+/// An index of another collation version misses rows, so no endpoint may move to it unasked.
+async fn check_collations(controller: &Controller, branch: BranchId) -> Result<()> {
+    let changes = dependency_checks::list_collation_changes(controller, branch).await?;
+    if changes.is_empty() {
+        return Ok(());
+    }
+    Err(Error::refused(format!(
+        "its server {}; REINDEX those on the branch, and then move the endpoints with `branchline endpoint set`",
+        changes.join(", ")
+    )))
 }
 
 /// Returns the transaction that creates a branch and assigns its server.

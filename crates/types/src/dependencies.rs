@@ -55,6 +55,9 @@ pub struct Requirement {
     pub server_version: HostVersion,
     /// The indexes and partitioned tables that depend on the version. The last entry of a long list counts the others.
     pub indexes: Vec<String>,
+    /// Why the catalogs were not read. They are then presumed to use everything that their current host provides.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub presumption_reason: Option<String>,
 }
 
 /// How a host compares with a requirement, from the best to the worst.
@@ -71,7 +74,21 @@ pub enum Mismatch {
 impl Requirement {
     /// Returns a requirement that any version satisfies.
     pub fn new(dependency: Dependency, database: impl ToString, server_version: HostVersion) -> Self {
-        Self { dependency, database: database.to_string(), catalog_version: None, server_version, indexes: Vec::new() }
+        let database = database.to_string();
+        Self {
+            dependency,
+            database,
+            catalog_version: None,
+            server_version,
+            indexes: Vec::new(),
+            presumption_reason: None,
+        }
+    }
+
+    /// Returns `None` unless the server that listed it has another collation version than the catalog.
+    pub fn describe_collation_change(&self) -> Option<String> {
+        (self.catalog_version.as_ref()? != self.server_version.as_ref()?)
+            .then(|| self.describe_mismatch(&self.server_version))
     }
 
     /// Returns `None` if `host` was not probed for the dependency.
@@ -99,6 +116,10 @@ impl Requirement {
     fn describe_mismatch(&self, host_version: &HostVersion) -> String {
         let Self { dependency, database, indexes, .. } = self;
         let required_version = self.get_required_version().filter(|&version| Some(version) != host_version.as_ref());
+        if let Some(reason) = &self.presumption_reason {
+            let difference = if host_version.is_some() { "has another version of" } else { "lacks" };
+            return format!("{difference} {dependency} (possibly in use: {reason})");
+        }
         let (Some(actual), Some(expected)) = (host_version, required_version.or(self.catalog_version.as_ref())) else {
             return format!("lacks {dependency} (used in database {database:?})");
         };
@@ -138,7 +159,8 @@ pub fn check_host(
     let worst_accepted = if accepts_collation_change { Mismatch::CollationVersion } else { Mismatch::Unchanged };
     let mut worst_mismatch = Mismatch::None;
     let mut descriptions = Vec::new();
-    for requirement in requirements {
+    let (known, presumed): (Vec<_>, Vec<_>) = requirements.iter().partition(|entry| entry.presumption_reason.is_none());
+    for requirement in known.into_iter().chain(presumed) {
         let version = requirement.find_version(host).unwrap_or(&None);
         let mismatch = requirement.compare_version(version);
         worst_mismatch = worst_mismatch.max(mismatch);
@@ -175,6 +197,7 @@ mod tests {
                 catalog_version: catalog,
                 server_version: old,
                 indexes: Vec::new(),
+                presumption_reason: None,
             }];
             let is_accepted = |accepts_change| check_host("host", &host, &requirements, accepts_change).is_ok();
             assert_eq!([false, true].map(is_accepted), [is_safe, is_safe || new.is_some()], "{requirements:?} {new:?}");

@@ -162,6 +162,39 @@ async fn collation_version_changes_only_on_request() {
 }
 
 #[tokio::test]
+async fn restore_to_before_collation_change_moves_no_endpoint() {
+    let (cluster, installation) = (TestCluster::start().await, create_other_installation());
+    cluster.create_database("shop", &[]).await;
+    cluster.run_sql("shop", CREATE_LABELS).await;
+    let get_target = async || format!("--at={}", cluster.run_sql("shop", "SELECT now()").await);
+    let old_target = get_target().await;
+    let flag = format!("--postgres={}", installation.path().display());
+    cluster.run_json(&["swap", "shop", &flag, "--accept-collation-change"]).await;
+    cluster.run_sql("shop", r#"REINDEX TABLE labels; ALTER COLLATION "en-x-icu" REFRESH VERSION"#).await;
+
+    let message = cluster.expect_failure(1, &["restore", "shop", &old_target, "--name=old", "--route=reads"]).await;
+    assert!(message.contains("public.labels_pkey"), "{message}");
+    assert_eq!(cluster.run_json(&["branch", "show", "shop/old"]).await["endpoints"], serde_json::json!([]));
+    cluster.run_json(&["restore", "shop", &get_target().await, "--route=reads"]).await;
+}
+
+#[tokio::test]
+async fn unread_catalogs_are_presumed_to_use_every_library() {
+    let (cluster, installation) = (TestCluster::start().await, create_other_installation());
+    let flag = format!("--postgres={}", installation.path().display());
+    cluster.create_database("shop", &["--set=max_prepared_transactions=1"]).await;
+    cluster.run_json(&["branch", "create", "shop/stopped"]).await;
+    expect_refusal(&cluster, &["swap", "shop/stopped", &flag], &["citext", "no server"]).await;
+
+    let script = "CREATE DATABASE seed; BEGIN; ALTER DATABASE seed RENAME TO locked; PREPARE TRANSACTION 'rename'";
+    cluster.run_sql("shop", script).await;
+    expect_refusal(&cluster, &["swap", "shop", &flag, "--force"], &["citext", "ICU", "seed is unreadable"]).await;
+    cluster.run_sql("shop", "ROLLBACK PREPARED 'rename'").await;
+    // It reads the catalogs of the stopped branch, which use neither.
+    cluster.run_json(&["swap", "--all", &flag]).await;
+}
+
+#[tokio::test]
 async fn unplanned_starts_prefer_matching_hosts() {
     let installation = create_other_installation();
     let cluster = start_with_other_host("3", installation.path()).await;

@@ -12,17 +12,21 @@ use tokio::net::unix::OwnedWriteHalf;
 const PROTOCOL_VERSION: u32 = 3 << 16;
 const MAX_MESSAGE_BYTES: usize = 1 << 20;
 
-/// Logs in with `parameters`. The returned stream discards its user's startup packet, and replays the server's answer.
-pub async fn exchange_startup(
-    socket: UnixStream,
-    parameters: &[(&str, &[u8])],
-) -> io::Result<impl AsyncRead + AsyncWrite + Unpin + Send + use<>> {
-    let (reader, mut writer) = socket.into_split();
+pub fn build_startup_packet(parameters: &[(&str, &[u8])]) -> Vec<u8> {
     let mut body = PROTOCOL_VERSION.to_be_bytes().to_vec();
     for (name, value) in parameters {
         body.extend([name.as_bytes(), b"\0", value, b"\0"].concat());
     }
-    writer.write_all(&[&(body.len() as u32 + 5).to_be_bytes(), &body[..], b"\0"].concat()).await?;
+    [&(body.len() as u32 + 5).to_be_bytes(), &body[..], b"\0"].concat()
+}
+
+/// Logs in with `packet`. The returned stream discards its user's startup packet, and replays the server's answer.
+pub async fn exchange_startup(
+    socket: UnixStream,
+    packet: Vec<u8>,
+) -> io::Result<impl AsyncRead + AsyncWrite + Unpin + Send> {
+    let (reader, mut writer) = socket.into_split();
+    writer.write_all(&packet).await?;
     let mut reader = BufReader::new(reader);
     let mut answer = Vec::new();
     loop {

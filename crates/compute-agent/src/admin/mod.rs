@@ -5,6 +5,7 @@
 
 mod blockers;
 mod handshake;
+mod login_limit;
 mod text;
 
 use std::fs::File;
@@ -25,6 +26,7 @@ use tokio_postgres::types::Type;
 use tokio_postgres::{Client, NoTls};
 
 pub use self::blockers::roll_back_prepared_transactions;
+use self::login_limit::LoginLimit;
 pub use self::text::{build_name_expression, build_text_expression, query_json};
 use crate::directory::get_socket_path;
 
@@ -97,6 +99,7 @@ pub struct AdminSessions {
     has_new_client: AtomicBool,
     server_version: OnceLock<String>,
     role_change_lock: Mutex<()>,
+    login_limit: LoginLimit,
 }
 
 impl AdminSessions {
@@ -109,6 +112,7 @@ impl AdminSessions {
             has_new_client: AtomicBool::new(false),
             server_version: OnceLock::new(),
             role_change_lock: Mutex::default(),
+            login_limit: LoginLimit::default(),
         }
     }
 
@@ -144,7 +148,9 @@ impl AdminSessions {
                 // PostgreSQL then converts nothing.
                 ("client_encoding", b"SQL_ASCII"),
             ];
-            let stream = handshake::exchange_startup(self.open_socket().await?, &parameters).await?;
+            let packet = handshake::build_startup_packet(&parameters);
+            let login = async { Ok(handshake::exchange_startup(self.open_socket().await?, packet.clone())) };
+            let stream = self.login_limit.run_login(packet.clone(), login).await??;
             Ok::<_, Error>(tokio_postgres::Config::new().user(user).connect_raw(stream, NoTls).await)
         };
         let login = async {

@@ -5,15 +5,26 @@ use std::time::Duration;
 
 use branchline_types::dependencies::{Dependency, Requirement};
 use branchline_types::{CatalogText, Error, Result, ResultExt};
+use futures::{StreamExt, stream};
 use serde::Deserialize;
 use tokio::time::{sleep, timeout};
 use tokio_postgres::Client;
 
-use super::host::{has_libc_locale, has_library};
+use super::host::{has_libc_locale, has_library, list_library_files};
 use crate::admin::{AdminSessions, FIRST_NORMAL_OID, query_json};
 
-/// A client's lock on a catalog can block both the login and the queries.
-const DATABASE_TIMEOUT: Duration = Duration::from_secs(3);
+/// A client's lock on a catalog can block both a login and the queries.
+const FIRST_LOGIN_TIMEOUT: Duration = Duration::from_secs(3);
+const DATABASE_TIMEOUT: Duration = Duration::from_secs(8);
+const MAX_CONCURRENT_DATABASES: usize = 2;
+const LIBRARY_PATH_COLUMNS: &str =
+    "current_setting('dynamic_library_path'), (SELECT setting FROM pg_config() WHERE name = 'PKGLIBDIR')";
+/// ICU's root locale has the version of the algorithm, and a tailored one adds that of the locale data.
+const PROVIDED_COLLATIONS_QUERY: &str =
+    "SELECT to_json(ARRAY(SELECT DISTINCT ON (collcollate, colllocale) json_build_object(
+    'is_icu', collprovider = 'i', 'locale', coalesce(colllocale, collcollate), 'indexes', '[]'::json,
+    'server_version', pg_collation_actual_version(oid))
+    FROM pg_collation WHERE collprovider = 'c' OR collname IN ('und-x-icu', 'sv-x-icu')))";
 const LOCK_POLL_INTERVAL: Duration = Duration::from_millis(100);
 const MAX_LISTED_INDEX_COUNT: usize = 20;
 /// OID 4 is the `template0` of `initdb`. The limit -2 marks a database whose `DROP` has begun.
@@ -44,59 +55,89 @@ pub fn build_library_query(min_function_oid: u32) -> String {
     )
 }
 
-async fn limit_duration<T>(listing: impl Future<Output = Result<T>>) -> Result<T> {
-    let build_error = |_| Error::unavailable(format!("the catalogs did not answer within {DATABASE_TIMEOUT:?}"));
-    timeout(DATABASE_TIMEOUT, listing).await.map_err(build_error)?
+async fn limit_duration<T>(duration: Duration, listing: impl Future<Output = Result<T>>) -> Result<T> {
+    let build_error = |_| Error::unavailable(format!("the catalogs did not answer within {duration:?}"));
+    timeout(duration, listing).await.map_err(build_error)?
 }
 
-/// Waits until no lock would block a login to `database`, because an abandoned login keeps its connection slot until then.
-/// Returns false at once if a prepared transaction has locked the database itself, which can last for any time.
-async fn wait_until_unlocked(admin: &AdminSessions, database: &CatalogText) -> Result<bool> {
-    let query = format!(
-        "SELECT to_json(ARRAY(SELECT json_build_array(datname, locktype = 'object' AND pid IS NULL)
-        FROM pg_locks, pg_database WHERE mode = 'AccessExclusiveLock' AND CASE locktype
-            WHEN 'object' THEN classid = 'pg_database'::regclass AND objid = oid
-            WHEN 'relation' THEN database = oid AND relation < {FIRST_NORMAL_OID} END))"
-    );
-    let session = admin.open_session().await?;
+/// Waits until no transaction has locked `database` itself, because a blocked login keeps a connection slot.
+async fn wait_until_unlocked(session: &Client, database: &CatalogText) -> Result<()> {
+    let query = "SELECT to_json(ARRAY(SELECT json_build_array(datname, pid IS NULL) FROM pg_locks JOIN pg_database ON objid = oid
+        WHERE mode = 'AccessExclusiveLock' AND locktype = 'object' AND classid = 'pg_database'::regclass))";
     loop {
-        let locks: Vec<(CatalogText, bool)> = query_json(&session, &query).await?;
+        let locks: Vec<(CatalogText, bool)> = query_json(session, query).await?;
         match locks.into_iter().filter(|(name, _)| name == database).map(|(_, is_prepared)| is_prepared).max() {
+            None => return Ok(()),
             Some(false) => sleep(LOCK_POLL_INTERVAL).await,
-            lock => return Ok(lock.is_none()),
+            Some(true) => return Err(Error::unavailable("a prepared transaction has locked it")),
         }
     }
 }
 
-/// It also reads the databases that allow no connections. One that a prepared transaction has locked keeps its entries
-/// of `previous`. The second result is false in that case.
-pub async fn list_requirements(admin: &AdminSessions, previous: &[Requirement]) -> Result<(Vec<Requirement>, bool)> {
-    let (mut requirements, mut is_complete) = (Vec::new(), true);
-    for database in limit_duration(add_database_locales(admin, &mut requirements)).await? {
-        let list_database = async {
-            if !wait_until_unlocked(admin, &database).await? {
-                is_complete = false;
-                return Ok(previous.iter().filter(|entry| entry.database == database.to_string()).cloned().collect());
-            }
+/// It also reads the databases that allow no connections. If one is unreadable, or `may_have_prepared_ddl` and a transaction
+/// is prepared, the list includes presumed requirements.
+pub async fn list_requirements(admin: &AdminSessions, may_have_prepared_ddl: bool) -> Result<Vec<Requirement>> {
+    let session = &limit_duration(FIRST_LOGIN_TIMEOUT, admin.open_session()).await?;
+    let mut requirements = Vec::new();
+    // This precedes the catalogs, which show a transaction that commits in between.
+    let mut presumption_reason = match may_have_prepared_ddl {
+        true => limit_duration(DATABASE_TIMEOUT, describe_prepared_transaction(session)).await?,
+        false => None,
+    };
+    let databases = limit_duration(DATABASE_TIMEOUT, add_database_locales(session, &mut requirements)).await?;
+    let list_database = |database: CatalogText| async move {
+        let listing = async {
+            wait_until_unlocked(session, &database).await?;
             let Some(session) = admin.open_unfenced_session_in(&database).await? else { return Ok(Vec::new()) };
-            Ok([list_libraries(&session, &database).await?, list_collations(&session, &database).await?].concat())
+            Ok([
+                list_libraries(&session, &database).await?,
+                list_collations(&session, &database.to_string(), include_str!("collations.sql")).await?,
+            ]
+            .concat())
         };
-        let result = limit_duration(list_database).await;
-        requirements
-            .extend(result.add_context(|| format!("listing the libraries and collations of database {database}"))?);
+        limit_duration(DATABASE_TIMEOUT, listing).await.add_context(|| format!("database {database} is unreadable"))
+    };
+    let mut listings = stream::iter(databases).map(list_database).buffered(MAX_CONCURRENT_DATABASES);
+    while let Some(listing) = listings.next().await {
+        match listing {
+            Ok(listed) => requirements.extend(listed),
+            Err(error) => presumption_reason = Some(error.message),
+        }
     }
-    Ok((requirements, is_complete))
+    if let Some(reason) = presumption_reason {
+        requirements.extend(limit_duration(DATABASE_TIMEOUT, presume_requirements(session, &reason)).await?);
+    }
+    Ok(requirements)
+}
+
+async fn describe_prepared_transaction(session: &Client) -> Result<Option<String>> {
+    let query = "SELECT to_json(ARRAY(SELECT gid FROM pg_prepared_xact() ORDER BY prepared LIMIT 1))";
+    let identifiers: Vec<CatalogText> = query_json(session, query).await?;
+    Ok(identifiers.first().map(|identifier| format!("the prepared transaction '{identifier}' may contain DDL")))
+}
+
+/// Returns every library and collation that the server of `session` could use.
+pub async fn presume_requirements(session: &Client, reason: &str) -> Result<Vec<Requirement>> {
+    let paths: [CatalogText; 2] =
+        query_json(session, &format!("SELECT json_build_array({LIBRARY_PATH_COLUMNS})")).await?;
+    let [search_path, library_directory] = paths.map(|path| path.to_string());
+    let mut requirements = list_collations(session, "", PROVIDED_COLLATIONS_QUERY).await?;
+    for name in list_library_files(&search_path, &library_directory)? {
+        let library = Dependency::Library { name, search_path: search_path.clone() };
+        requirements.push(Requirement::new(library, "", Some(String::new())));
+    }
+    requirements.iter_mut().for_each(|requirement| requirement.presumption_reason = Some(reason.to_owned()));
+    Ok(requirements)
 }
 
 /// Returns the databases whose locales the server has. The others refuse every login.
-async fn add_database_locales(admin: &AdminSessions, requirements: &mut Vec<Requirement>) -> Result<Vec<CatalogText>> {
-    let session = admin.open_session().await?;
+async fn add_database_locales(session: &Client, requirements: &mut Vec<Requirement>) -> Result<Vec<CatalogText>> {
     let mut usable_databases = Vec::new();
-    for (database, locales) in query_json::<Vec<(CatalogText, BTreeSet<String>)>>(&session, DATABASES_QUERY).await? {
+    for (database, locales) in query_json::<Vec<(CatalogText, BTreeSet<String>)>>(session, DATABASES_QUERY).await? {
         let mut is_usable = true;
         for locale in locales {
             let Some(dependency) = Dependency::from_libc_locale(&locale) else { continue };
-            let is_present = has_libc_locale(&session, &locale).await?;
+            let is_present = has_libc_locale(session, &locale).await?;
             is_usable &= is_present;
             requirements.push(Requirement::new(dependency, &database, is_present.then(String::new)));
         }
@@ -107,8 +148,7 @@ async fn add_database_locales(admin: &AdminSessions, requirements: &mut Vec<Requ
 
 async fn list_libraries(session: &Client, database: &CatalogText) -> Result<Vec<Requirement>> {
     let query = format!(
-        "SELECT json_build_array(ARRAY(({}) UNION ({SERVER_LIBRARIES_QUERY}) ORDER BY 1), \
-        current_setting('dynamic_library_path'), setting) FROM pg_config() WHERE name = 'PKGLIBDIR'",
+        "SELECT json_build_array(ARRAY(({}) UNION ({SERVER_LIBRARIES_QUERY}) ORDER BY 1), {LIBRARY_PATH_COLUMNS})",
         build_library_query(FIRST_NORMAL_OID)
     );
     let (names, search_path, directory): (Vec<CatalogText>, CatalogText, CatalogText) =
@@ -121,9 +161,9 @@ async fn list_libraries(session: &Client, database: &CatalogText) -> Result<Vec<
     Ok(names.iter().map(describe_library).collect())
 }
 
-async fn list_collations(session: &Client, database: &CatalogText) -> Result<Vec<Requirement>> {
+async fn list_collations(session: &Client, database: &str, query: &str) -> Result<Vec<Requirement>> {
     let mut requirements = Vec::new();
-    for collation in query_json::<Vec<Collation>>(session, include_str!("collations.sql")).await? {
+    for collation in query_json::<Vec<Collation>>(session, query).await? {
         let Collation { is_icu, locale, catalog_version, server_version, indexes } = collation;
         let locale = locale.to_string();
         let (dependency, is_present) = match Dependency::from_libc_locale(&locale) {

@@ -7,13 +7,14 @@ use std::time::Duration;
 
 use branchline_metadata::records::HostVersionsRecord;
 use branchline_runtime::{PostgresInstallation, run_command};
-use branchline_types::dependencies::{Dependency, HostVersion, HostVersions, list_dependencies};
+use branchline_types::dependencies::{Dependency, HostVersion, HostVersions, Requirement, list_dependencies};
 use branchline_types::{ErrorKind, Result};
 use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep};
 use tokio_postgres::Client;
 use tokio_postgres::error::SqlState;
 
+use super::catalogs::presume_requirements;
 use crate::admin::{build_text_expression, convert_sql_error, query_json};
 use crate::blocking::run_blocking;
 use crate::records::Records;
@@ -39,8 +40,7 @@ impl DependencyProber {
         directory: Option<&Path>,
         dependencies: &BTreeSet<Dependency>,
     ) -> Result<HostVersions> {
-        let default = || Ok(factory.installations.default.clone());
-        let installation = directory.map_or_else(default, PostgresInstallation::open_directory)?;
+        let installation = open_installation(factory, directory)?;
         let mut command = installation.build_command_without_fork("pg_config");
         let library_directory = run_blocking(move || run_command(command.arg("--pkglibdir"))).await?;
         let (mut versions, mut locales) = (HostVersions::new(), Vec::new());
@@ -57,6 +57,31 @@ impl DependencyProber {
         if locales.is_empty() {
             return Ok(versions);
         }
+        self.query_empty_server(factory, installation, async |session| {
+            for (dependency, provider, locale) in locales {
+                versions.push((dependency.clone(), read_collation_version(&session, provider, locale).await?));
+            }
+            Ok(versions)
+        })
+        .await
+    }
+
+    pub async fn presume_requirements(
+        &self,
+        factory: &ServerFactory,
+        directory: Option<&Path>,
+        reason: &str,
+    ) -> Result<Vec<Requirement>> {
+        let list_provided = async |session| presume_requirements(&session, reason).await;
+        self.query_empty_server(factory, open_installation(factory, directory)?, list_provided).await
+    }
+
+    async fn query_empty_server<T>(
+        &self,
+        factory: &ServerFactory,
+        installation: PostgresInstallation,
+        query: impl AsyncFnOnce(Client) -> Result<T>,
+    ) -> Result<T> {
         let mut kept_server = self.trial_server.lock().await;
         let server = match kept_server.take() {
             Some(server) => server.replace_installation(installation),
@@ -64,17 +89,14 @@ impl DependencyProber {
                 TrialServer::create(&factory.directories, installation, VALIDATION_BUFFER_BYTES, SEGMENT_BYTES).await?
             }
         };
-        let versions = server.run_check(b"", |admin| async move {
-            let session = admin.open_session().await?;
-            for (dependency, provider, locale) in locales {
-                versions.push((dependency.clone(), read_collation_version(&session, provider, locale).await?));
-            }
-            Ok(versions)
-        });
-        let versions = versions.await??;
+        let result = server.run_check(b"", |admin| async move { query(admin.open_session().await?).await }).await??;
         *kept_server = Some(server);
-        Ok(versions)
+        Ok(result)
     }
+}
+
+fn open_installation(factory: &ServerFactory, directory: Option<&Path>) -> Result<PostgresInstallation> {
+    directory.map_or_else(|| Ok(factory.installations.default.clone()), PostgresInstallation::open_directory)
 }
 
 /// `provider` is a value of `collprovider`.
@@ -104,6 +126,20 @@ pub async fn has_libc_locale(session: &Client, locale: &str) -> Result<bool> {
         Err(error) if error.code() == Some(&SqlState::INVALID_PARAMETER_VALUE) => Ok(false),
         result => result.map(|()| true).map_err(convert_sql_error),
     }
+}
+
+/// Returns the names of the libraries in the directories of `library_path`, which is `dynamic_library_path`.
+pub fn list_library_files(library_path: &str, library_directory: &str) -> Result<BTreeSet<String>> {
+    let directories =
+        library_path.split(':').map(|entry| PathBuf::from(entry.replacen("$libdir", library_directory, 1)));
+    let mut names = BTreeSet::new();
+    for directory in directories.filter(|directory| directory.is_dir()) {
+        for entry in std::fs::read_dir(directory)? {
+            names.extend(entry?.file_name().to_string_lossy().strip_suffix(".so").map(str::to_owned));
+        }
+    }
+    names.retain(|name| has_library(name, library_path, library_directory));
+    Ok(names)
 }
 
 /// Searches as PostgreSQL 18 does for a C function's library. `library_path` is `dynamic_library_path`.

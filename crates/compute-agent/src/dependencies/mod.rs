@@ -2,6 +2,9 @@
 //!
 //! No swap or import makes a server the primary if that loses one of them, or changes a collation's version. Other starts
 //! cannot be refused, so the agents record both sides in advance for placement.
+//!
+//! Catalogs that were not read are presumed to use everything that their current host provides. So they never prevent a swap to
+//! an equal host, and never allow one that could lose something.
 
 mod catalogs;
 mod host;

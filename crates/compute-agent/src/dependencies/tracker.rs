@@ -3,7 +3,7 @@
 use std::time::{Duration, Instant};
 
 use branchline_metadata::Transaction;
-use branchline_metadata::records::{BranchRecord, ComputeSpec, RequirementsRecord};
+use branchline_metadata::records::{BranchRecord, CollationChangeRecord, ComputeSpec, RequirementsRecord};
 use branchline_rpc::RpcClient;
 use branchline_rpc::calls::agent::AttemptSwitch;
 use branchline_rpc::calls::dependencies::ProbeDependencies;
@@ -36,16 +36,11 @@ pub struct RequirementTracker {
 
 impl RequirementTracker {
     pub async fn list_requirements(&self, server: &Server) -> Result<Vec<Requirement>> {
-        Ok(self.refresh_listing(server).await?.0)
-    }
-
-    /// Also returns whether every database was readable.
-    async fn refresh_listing(&self, server: &Server) -> Result<(Vec<Requirement>, bool)> {
         let change_count = server.shared.get_dependency_change_count();
-        let (_, previous) = self.listing.lock().clone().unwrap_or_default();
-        let (requirements, is_complete) = catalogs::list_requirements(&server.admin, &previous).await?;
-        *self.listing.lock() = Some((change_count, requirements.clone()));
-        Ok((requirements, is_complete))
+        let may_have_prepared_ddl = server.shared.get_granted_catalog_lease().get_state().may_have_prepared_change;
+        let result = catalogs::list_requirements(&server.admin, may_have_prepared_ddl).await;
+        *self.listing.lock() = result.clone().ok().map(|requirements| (change_count, requirements));
+        result
     }
 
     /// Returns `Refused` unless `replacement` may take over from `server`. While no transaction changes the requirements, a
@@ -58,19 +53,14 @@ impl RequirementTracker {
         replacement: &ComputeSpec,
         step_timeout: Duration,
     ) -> Result<()> {
-        let (change_count, requirements) = self.listing.lock().clone().unzip();
-        let mut requirements = requirements.unwrap_or_default();
-        if change_count != Some(server.shared.get_dependency_change_count()) {
-            let build_error = |_| Error::unavailable("the libraries and collations in use are not listed yet");
-            match timeout(step_timeout, self.list_requirements(server)).await.map_err(build_error).flatten() {
-                Ok(current) => requirements = current,
-                // A server whose catalogs are locked or unreadable must stay replaceable.
-                Err(error) if call.is_forced => {
-                    tracing::warn!(%error, "a forced swap checks the last known requirements")
-                }
-                Err(error) => return Err(error),
+        let listing = self.listing.lock().clone();
+        let requirements = match listing.filter(|(count, _)| *count == server.shared.get_dependency_change_count()) {
+            Some((_, requirements)) => requirements,
+            None => {
+                let build_error = |_| Error::unavailable("the libraries and collations in use are not listed yet");
+                timeout(step_timeout, self.list_requirements(server)).await.map_err(build_error)??
             }
-        }
+        };
         let dependencies = list_dependencies(&requirements);
         let probe = self.probe.lock().clone().filter(|(id, _)| *id == replacement.id);
         let mut versions = probe.map(|(_, versions)| versions).unwrap_or_default();
@@ -83,11 +73,20 @@ impl RequirementTracker {
     }
 }
 
+/// A collation that is no longer used counts too, because no later swap checks its version.
+fn has_collation_change(previous: &[Requirement], current: &[Requirement]) -> bool {
+    let is_kept = |old: &Requirement| {
+        current.iter().any(|new| (&new.dependency, &new.catalog_version) == (&old.dependency, &old.catalog_version))
+    };
+    current.iter().any(|requirement| requirement.describe_collation_change().is_some())
+        || previous.iter().any(|old| old.catalog_version.is_some() && !is_kept(old))
+}
+
 /// Returns whether the branch has any requirement.
 async fn record_requirements(records: &Records, branch: &BranchRecord, server: &Server) -> Result<bool> {
-    let (mut requirements, is_complete) = server.requirements.refresh_listing(server).await?;
-    if !is_complete {
-        return Err(Error::unavailable("a prepared transaction has locked a database"));
+    let mut requirements = server.requirements.list_requirements(server).await?;
+    if let Some(reason) = requirements.iter().find_map(|requirement| requirement.presumption_reason.as_ref()) {
+        return Err(Error::unavailable(reason));
     }
     // Many databases can have the same requirement, and placement needs only one of them.
     if requirements.len() > MAX_RECORDED_COUNT {
@@ -97,9 +96,14 @@ async fn record_requirements(records: &Records, branch: &BranchRecord, server: &
         requirements.truncate(MAX_RECORDED_COUNT);
     }
     let is_empty = requirements.is_empty();
-    if !records.dependencies.find_requirements(branch).map_or(is_empty, |stored| stored.requirements == requirements) {
-        let record = RequirementsRecord { branch: branch.id, requirements };
-        let transaction = Transaction::new().require_present::<BranchRecord>(&branch.id).put_record(&record);
+    let stored = records.dependencies.find_requirements(branch);
+    let previous = stored.as_ref().map_or(&[][..], |stored| &stored.requirements);
+    if previous != requirements {
+        let mut transaction = Transaction::new().require_present::<BranchRecord>(&branch.id);
+        if has_collation_change(previous, &requirements) {
+            transaction = transaction.put_record(&CollationChangeRecord { database: branch.id.get_database() });
+        }
+        let transaction = transaction.put_record(&RequirementsRecord { branch: branch.id, requirements });
         records.metadata.commit_transaction(transaction).await?;
     }
     Ok(!is_empty)
@@ -125,8 +129,7 @@ pub async fn publish_requirements(records: &Records, branch: BranchId, server: &
             }
             Err(error) => {
                 tracing::debug!(%error, "the libraries and collations in use were not recorded");
-                // Each attempt can leave a login that waits for a lock, so the delay has no upper bound.
-                retry_delay *= 4;
+                retry_delay = LIST_LIFETIME.min(retry_delay * 4);
                 sleep(retry_delay).await;
             }
         }

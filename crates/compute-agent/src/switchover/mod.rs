@@ -131,9 +131,8 @@ impl Attempt<'_> {
     /// A lock on a catalog can block the steps before a drain, which then never names or rolls back its holder.
     async fn handle_catalog_locks(&self, mut outcome: SwitchOutcome) -> Result<SwitchOutcome> {
         let (SwitchOutcome::NotReady(cause) | SwitchOutcome::Blocked(cause)) = &mut outcome else { return Ok(outcome) };
-        let Ok(permit) = self.compute.lock_listing_permit.clone().try_lock_owned() else { return Ok(outcome) };
         let should_terminate = self.is_force_due();
-        let lockers = list_catalog_lockers(self.primary.server.admin.clone(), permit, should_terminate).await;
+        let lockers = list_catalog_lockers(&self.primary.server.admin, should_terminate).await;
         if lockers.is_empty() {
             return Ok(outcome);
         }
@@ -214,7 +213,7 @@ impl Attempt<'_> {
             return Err(Error::refused("the swap was abandoned"));
         }
         // A transaction for which the drain has waited can have added a requirement.
-        self.check_dependencies(CALL_TIMEOUT / 4).await?;
+        self.check_dependencies(if self.call.is_forced { CALL_TIMEOUT } else { CALL_TIMEOUT / 4 }).await?;
         if !Arc::ptr_eq(&self.compute.get_primary()?, self.primary) {
             return Err(Error::unavailable("the old server has restarted"));
         }

@@ -1,12 +1,9 @@
 //! Finds the old server's processes that matter to a switch, and that no gateway reports.
 
-use std::sync::Arc;
-
 use branchline_compute_shared::{ProcessClass, SharedServer};
 use branchline_rpc::calls::gateway::{ConnectionReport, SwapReport};
 use branchline_rpc::calls::swap_timeouts::CALL_TIMEOUT;
 use branchline_types::{CatalogText, Error, NodeName, Result};
-use tokio::sync::OwnedMutexGuard;
 use tokio::time::timeout;
 use tokio_postgres::Client;
 
@@ -74,21 +71,13 @@ impl Processes<'_> {
 }
 
 /// Returns the holders of the locks that can block every login to their database, here and on a replacement. It returns none
-/// if a lock on a shared catalog blocks this login too. `permit` lasts as long as that login, so that no others pile up.
-pub async fn list_catalog_lockers(
-    admin: Arc<AdminSessions>,
-    permit: OwnedMutexGuard<()>,
-    should_terminate: bool,
-) -> Vec<ConnectionReport> {
-    let login = tokio::spawn(async move {
-        let _permit = permit;
-        match admin.open_unfenced_session_in("template1").await? {
-            Some(session) => Ok(session),
-            None => admin.open_session().await,
-        }
-    });
+/// if a lock on a shared catalog blocks this login too.
+pub async fn list_catalog_lockers(admin: &AdminSessions, should_terminate: bool) -> Vec<ConnectionReport> {
     let listing = async {
-        let session = login.await.map_err(Error::internal)??;
+        let session = match admin.open_unfenced_session_in("template1").await? {
+            Some(session) => session,
+            None => admin.open_session().await?,
+        };
         let condition = format!(
             "pid = ANY (ARRAY(SELECT pid FROM pg_lock_status() WHERE locktype = 'relation' \
             AND relation < {FIRST_NORMAL_OID} AND mode = 'AccessExclusiveLock' AND granted))"

@@ -5,14 +5,14 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use branchline_metadata::Versioned;
-use branchline_metadata::records::{BranchRecord, ComputeRecord, ComputeSpec, ComputeState, EndpointRecord, NodeRole};
-use branchline_rpc::calls::agent::StopIdleCompute;
+use branchline_metadata::records::{ComputeRecord, ComputeSpec, ComputeState, EndpointRecord, NodeRole};
 use branchline_types::{BranchId, DatabaseId, Result, Timestamp};
 use parking_lot::Mutex;
 
 use super::StepRunner;
 use super::replacements::{abandon_lost_successor, replace_lost_server};
 use crate::api::SwapCompute;
+use crate::computes::{is_database_deleted, stop_idle_compute};
 use crate::controller::Controller;
 use crate::liveness::{FleetSize, MoveLimits, Symptom};
 use crate::observer::{observe_cluster, observe_server};
@@ -23,7 +23,6 @@ use crate::{computes, drain_swaps, endpoints, swap};
 
 /// The command of an operation that failed during a route change has this long to repeat it.
 const ROUTE_CHANGE_TIMEOUT: Duration = Duration::from_secs(5);
-const IDLE_STOP_TIMEOUT: Duration = Duration::from_secs(15);
 const MAX_CONCURRENT_ASSIGNMENTS: usize = 32;
 /// All servers of one agent.
 const MAX_CONCURRENT_MOVES: usize = 256;
@@ -166,26 +165,6 @@ impl ComputeReconciler {
             }
         }
     }
-}
-
-/// Only the agent can exclude a login between the last check and the stop.
-async fn stop_idle_compute(controller: &Controller, compute: &ComputeRecord) -> Result<()> {
-    let branch = compute.branch;
-    let branch_revision = controller.metadata.get_required::<BranchRecord>(&branch).await?.revision;
-    let endpoints = controller.metadata.list_records::<EndpointRecord>(&branch.get_database()).await?;
-    // A route change seals the log of a previous branch without an assigned server, which would interrupt a clean stop.
-    let is_target =
-        endpoints.iter().any(|record| record.branch == branch || record.unfenced_branches.contains(&branch));
-    if is_target && !is_database_deleted(controller, branch) {
-        return Ok(());
-    }
-    tracing::info!(%branch, "stopping an idle server");
-    let call = StopIdleCompute { branch, compute: compute.get_primary().id, branch_revision };
-    controller.call_node(&compute.get_primary().node, &call, IDLE_STOP_TIMEOUT).await
-}
-
-fn is_database_deleted(controller: &Controller, branch: BranchId) -> bool {
-    controller.databases.get_record(&branch.get_database()).is_some_and(|record| record.deleted_at.is_some())
 }
 
 async fn move_compute(controller: &Controller, compute: &ComputeRecord) -> Result<()> {

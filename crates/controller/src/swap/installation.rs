@@ -11,7 +11,8 @@ use futures::future::try_join_all;
 use super::PREPARATION_TIMEOUT;
 use crate::api::Installation;
 use crate::controller::Controller;
-use crate::dependencies::{Destinations, list_agents};
+use crate::dependencies::list_agents;
+use crate::dependency_checks::Destinations;
 
 pub async fn get_default_installation(controller: &Controller) -> Result<Option<PathBuf>> {
     Ok(controller.metadata.get_record::<InstallationRecord>(&()).await?.map(|record| record.value.postgres_directory))

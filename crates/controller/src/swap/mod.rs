@@ -28,7 +28,8 @@ pub use self::summary::complete_summary;
 use self::switchover::Switchover;
 use crate::api::{SwapCompute, SwapSummary};
 use crate::controller::{Controller, RETRY_DELAY, retry_until_timeout};
-use crate::dependencies::{self, Destinations};
+use crate::dependencies;
+use crate::dependency_checks::Destinations;
 use crate::placement::{self, Priority};
 use crate::request::RequestId;
 use crate::reservations::CacheDemand;
@@ -141,7 +142,10 @@ async fn build_assignment(
         }
         None => (spec.build_promotion(&controller.metadata, branch).await?, SwapPlan::Start),
     };
-    let transaction = placement::require_undrained(controller, transaction, &node).await?;
+    let mut transaction = placement::require_undrained(controller, transaction, &node).await?;
+    if options.accept_collation_change {
+        transaction = transaction.put_record(&CollationChangeRecord { database: branch.get_database() });
+    }
     Ok((transaction.require_unchanged(&branch_record).require_current(&branch, current.as_ref()), (id, plan)))
 }
 
@@ -210,15 +214,12 @@ async fn choose_spec(
         (None, None) => rank_agents()?,
     };
     hosts.sort_by_cached_key(|node| dependencies::get_mismatch(controller, branch.id, node));
-    let postgres_directory = options
-        .postgres_directory
-        .clone()
-        .or_else(|| old.map_or(&branch.postgres_directory, |old| &old.postgres_directory).clone());
+    let old_directory = old.map_or(&branch.postgres_directory, |old| &old.postgres_directory);
+    let postgres_directory = options.postgres_directory.clone().or_else(|| old_directory.clone());
     let accepts_collation_change = options.accept_collation_change;
     let destinations =
         Destinations { hosts: &hosts, postgres_directory: postgres_directory.as_deref(), accepts_collation_change };
-    let requirements = dependencies::list_requirements(controller, branch, is_serving).await;
-    let node = destinations.choose_host(controller, branch, &requirements).await?;
+    let node = destinations.choose_swap_host(controller, branch, old_directory.as_deref(), is_serving).await?;
     if let Some(directory) = postgres_directory.clone() {
         controller.call_node(&node, &CheckInstallation { directory }, PREPARATION_TIMEOUT).await?;
     }

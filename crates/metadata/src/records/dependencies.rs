@@ -4,19 +4,27 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use branchline_types::dependencies::{HostVersions, Mismatch, Requirement, describe_mismatches, find_worst_mismatch};
-use branchline_types::{BranchId, NodeName, Result};
+use branchline_types::{BranchId, DatabaseId, NodeName, Result};
 use serde::{Deserialize, Serialize};
 
 use super::BranchRecord;
 use crate::{Metadata, TableCache, Versioned, define_record};
 
-/// Written by the agent of the branch's primary, if the list differs from the one that the branch has or inherits.
+/// Written by the agent of the branch's primary, if the list differs from the one that the branch has or inherits. It can be
+/// outdated, so it guides placement, and never proves that a dependency is unused.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct RequirementsRecord {
     pub branch: BranchId,
     pub requirements: Vec<Requirement>,
 }
 define_record!(RequirementsRecord, "requirements", BranchId, |record| record.branch);
+
+/// The database's history may have indexes of another collation version than its servers', so restores must check them.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CollationChangeRecord {
+    pub database: DatabaseId,
+}
+define_record!(CollationChangeRecord, "collation-changes", DatabaseId, |record| record.database);
 
 /// Written by each compute agent, for the dependencies of all branches.
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -27,3 +27,12 @@ pub struct ProbeDependencies {
     pub dependencies: BTreeSet<Dependency>,
 }
 define_call!(ProbeDependencies => HostVersions);
+
+/// Returns all that an installation provides on the agent's host, as presumed requirements.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct PresumeRequirements {
+    /// `None` for the agent's default installation.
+    pub directory: Option<PathBuf>,
+    pub reason: String,
+}
+define_call!(PresumeRequirements => Vec<Requirement>);
