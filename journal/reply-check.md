@@ -41,6 +41,7 @@ An independent test then found one missed change and four needless refusals:
 |Commit|Cause|Decision|
 |---|---|---|
 |`REVOKE ON LARGE OBJECT` left a stale `has_largeobject_privilege`|Its catalog has no cache, so the commit had no message|A command outside the lists ends the lease whenever its transaction has an XID|
+|`has_largeobject_privilege` and `pg_describe_object` missed a later `lo_create` or `lo_unlink`|Those are functions, and too frequent to end the lease|A replaced server refuses the eight functions that look up a large object without the statement's snapshot|
 |`CREATE TEMPORARY TABLE (LIKE ... INCLUDING ALL)`|It generates `COMMENT` and `CREATE STATISTICS`, and the first keeps its lock on `pg_description` like a direct update|As subcommands, these are about relations. That lock is ignored|
 |A temporary table, and `ANALYZE` of a permanent one|The messages equal those of `ALTER TABLE` beside a temporary table, and PostgreSQL exports them only for a whole transaction|Still ends the lease|
 |`REFRESH MATERIALIZED VIEW CONCURRENTLY`|The same mixture. It creates its temporary tables through SPI, like DDL in a function that the view calls|Still ends the lease|

@@ -13,11 +13,12 @@ rows, pg_cron left 0, pg_partman 1,500 and TimescaleDB 288. Stock recovery keeps
 |Each extension's own setting|Not built. The set of extensions is open|
 |Make workers' transactions read-only|Not built. An error ends a worker, and pg_cron's restarts every second|
 |Block a worker at its first write|Not built. It would keep its snapshot and locks for the whole pause|
-|Refuse the commit, and let workers wait between transactions|Chosen|
+|Refuse the commit, and let workers wait between transactions|Built first. An open transaction still acted without a commit: through `setval`, through `dblink` to a gateway, and by launching a worker|
+|End every open transaction, and let workers wait between transactions|Chosen. It replaced the checks of the commit and of `setval`, and the count of pending commits|
 
-The invariant is enforced at the commit alone: the switch has a version, which must be enabled and equal to the one at the
-transaction's start. A plain flag would let `off`, a correction and `on` commit the mistake's open transaction. Waiting only keeps
-workers from failing in a loop. It uses the shim's interception of libraries' imports.
+The switch has a version. A job publishes the version that admitted it in shared memory, and then reads the switch again. The agent
+changes the switch, and then ends every process with an earlier version. A plain flag would let a transaction survive a quick `off`
+and `on`. Waiting only keeps workers from failing in a loop. It uses the shim's interception of libraries' imports.
 
 ## What failed
 
@@ -28,7 +29,10 @@ workers from failing in a loop. It uses the shim's interception of libraries' im
 - A job's connection is recognized by a mark that its `connect` call leaves in shared memory. The first version parsed the Unix
   address with rustix, which refuses libpq's padded path, so such a transaction committed. The test of open transactions found it.
 - Pausing every dynamic worker would hang the client that launched one. The launcher is recorded in unused bits of `bgw_flags`.
-- `setval` takes effect without a commit, so a job that was open at the pause could still rewind a sequence. It now has the same check.
+- A refused commit ended TimescaleDB's scheduler for good if its launcher had started no transaction during the pause, and so had
+  not restarted. A worker that restarts soon now keeps its admission published while it is idle, so every pause ends it.
+- SIGTERM alone is not enough: pg_partman's handler only sets a flag, and its loop then exits with 0, which unregisters the worker.
+  The shim wraps the handler, and calls PostgreSQL's `die` if the admission is revoked.
 - A session's worker recorded no version, so once its session had ended, its transaction survived `off` and `on`. Every worker now records it.
 
 ## Real extensions

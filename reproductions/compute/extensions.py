@@ -123,6 +123,7 @@ def run_job_across_pause(context, cluster, uri, mode, statement, is_paused=True)
         set_jobs(cluster, "on")
         wait_for_lock_waiter(uri)
         set_jobs(cluster, "off")
+        assert_equal("lock waiters after off", run_query(uri, "SELECT pid FROM pg_locks WHERE NOT granted"), [])
     run_statement(locker, "SELECT pg_advisory_unlock(1)")
     time.sleep(2)
 

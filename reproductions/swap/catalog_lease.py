@@ -144,6 +144,24 @@ def check_revoked_large_object_privilege_is_not_reported_after_swap(context):
     assert_equal("first response", response, "E:40001" if context.should_inject_fault else "D:f")
 
 
+@define_case(timeout_seconds=90)
+def check_deleted_large_object_is_not_reported_after_swap(context):
+    """Trigger: a swap before lo_create and lo_unlink, which leave the catalog lease valid. Control: no swap."""
+    database = Database(context, WAIT_FUNCTION, "SELECT lo_create(77)", cluster_flags=FAST_STORAGE_FLAGS)
+    responses = {
+        "SELECT has_largeobject_privilege(76 + {}, 'UPDATE') IS NULL": "D:t",
+        "SELECT has_largeobject_privilege(user, 77 + {}, 'UPDATE')": "D:t",
+        "SELECT pg_describe_object('pg_largeobject'::regclass, 76 + {}, 0) IS NULL": "D:t",
+        "SELECT pg_get_object_address('large object', ARRAY[(76 + {})::text], ARRAY[]::text[])": "E:42704",
+    }
+    clients, path = start_requests(context, database, database.reads_uri, list(responses))
+    database.require_swap()
+    run_query(database.writes_uri, "SELECT lo_unlink(77), lo_create(78)")
+    path.touch()
+    expected = ["E:40001"] * len(responses) if context.should_inject_fault else list(responses.values())
+    assert_equal("first responses", [client.receive_responses()[0] for client in clients], expected)
+
+
 @define_case(timeout_seconds=120)
 def check_reply_is_refused_after_routine_work_that_resembles_ddl(context):
     """Trigger: a swap before each commit whose invalidation messages DDL could have sent. Control: no swap."""

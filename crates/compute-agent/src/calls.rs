@@ -99,7 +99,7 @@ pub fn build_routes(agent: &Arc<Agent>) -> Router {
             fence_writes(&agent.get_primary(branch).await?.server, route_version, timeout).await
         })
         .add_handler(|agent, SetScheduledJobs { branch, jobs }| async move {
-            crate::duties::confirm_scheduled_jobs(&agent.get_primary(branch).await?.server.shared, jobs).await
+            crate::scheduled_jobs::confirm_scheduled_jobs(&agent.get_primary(branch).await?.server, jobs).await
         })
         .add_handler(|agent, AllowWrites { branch, route_version }| async move {
             agent.get_primary(branch).await?.server.shared.set_write_fence(route_version, WriteFence::None)

@@ -1,13 +1,9 @@
 //! Tells a server which route versions it serves, whether it accepts writes, and which duties it has.
 
-use std::time::Duration;
-
 use branchline_compute_shared::{Duty, SharedServer, WriteFence};
 use branchline_metadata::records::{BranchRecord, DatabaseRecord, EndpointRecord};
 use branchline_metadata::{Metadata, TableCache};
 use branchline_types::{BranchId, Error, Result, ScheduledJobs};
-
-const COMMIT_POLL_INTERVAL: Duration = Duration::from_millis(1);
 
 /// What etcd says about a branch's scheduled jobs and its database's endpoints.
 pub struct RoutePolicy {
@@ -91,30 +87,4 @@ pub async fn follow_access_rules(
         (applied.replace(has_rules) != Some(has_rules)).then(|| server.set_has_access_rules(has_rules).err())?
     };
     databases.wait_until(apply_change).await
-}
-
-/// Covers a move of `writes`, and a controller that fails before it has sent `SetScheduledJobs`.
-pub async fn follow_scheduled_jobs(
-    branches: &TableCache<BranchRecord>,
-    branch: BranchId,
-    server: &SharedServer,
-) -> Error {
-    let mut applied = None;
-    let apply_change = |cache: &TableCache<BranchRecord>| {
-        let jobs = cache.get_record(&branch)?.scheduled_jobs;
-        (applied.replace(jobs) != Some(jobs)).then(|| server.set_scheduled_jobs(jobs).err())?
-    };
-    branches.wait_until(apply_change).await
-}
-
-/// Serves `SetScheduledJobs`. A commit cannot finish without the lease, whose loss ends the wait.
-pub async fn confirm_scheduled_jobs(server: &SharedServer, jobs: ScheduledJobs) -> Result<()> {
-    server.set_scheduled_jobs(jobs)?;
-    loop {
-        server.confirm_route_change()?;
-        if server.get_routing()?.get_scheduled_jobs().is_enabled || !server.has_pending_job_commits() {
-            return Ok(());
-        }
-        tokio::time::sleep(COMMIT_POLL_INTERVAL).await;
-    }
 }

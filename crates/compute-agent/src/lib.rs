@@ -65,6 +65,7 @@ mod retirement;
 mod retransmission;
 mod role;
 mod routes;
+mod scheduled_jobs;
 mod segment_reader;
 mod server;
 mod server_factory;

@@ -55,7 +55,7 @@ pub async fn monitor_primary(
         error = wait_for_hang(server, status) => error,
         error = server.postmaster.wait_for_stop_signal() => error,
         error = duties::follow_access_rules(&records.databases, branch, &server.shared) => error,
-        error = duties::follow_scheduled_jobs(&records.branches, branch, &server.shared) => error,
+        error = crate::scheduled_jobs::follow_scheduled_jobs(&records.branches, branch, server) => error,
         error = duties::follow_endpoints(&records.endpoints, branch, &server.shared) => error,
         error = wait_for_hung_process(primary, &context.health, status) => error,
         error = run_tasks => error,

@@ -89,7 +89,9 @@ impl SharedServer {
 
     /// Has no effect after a call with a later value.
     pub fn set_scheduled_jobs(&self, jobs: ScheduledJobs) -> Result<()> {
-        self.update_routing(|routing| routing.duties.scheduled_jobs = jobs.max(routing.duties.scheduled_jobs))
+        self.update_routing(|routing| routing.duties.scheduled_jobs = jobs.max(routing.duties.scheduled_jobs))?;
+        self.revoke_job_admissions(jobs);
+        Ok(())
     }
 
     pub fn allow_outbound(&self) -> Result<()> {

@@ -54,7 +54,7 @@ mod testing;
 pub use duties::Duty;
 pub use huge_pages::{HUGE_PAGE_BYTES, collapse_huge_page, map_aligned};
 pub use job_gate::JobGate;
-pub use jobs::ConnectionKey;
+pub use jobs::{ConnectionKey, JobAdmission};
 pub use local_files::{DiskReserve, FileError, LocalFile, compute_page_checksum};
 pub use pages::{
     Access, Backend, BufferedPage, HotPage, IndexPrefetcher, IndexScan, PageLoader, PageRanking, PageReader, ReadClass,

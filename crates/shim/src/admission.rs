@@ -388,7 +388,7 @@ pub fn check_transaction_may_write() {
         raise_error(sys::ERROR, SERIALIZATION_FAILURE, REPLACEMENT_MESSAGE.to_owned());
     }
     check_write_fence("commit");
-    crate::scheduled_jobs::check_job_commit();
+    crate::scheduled_jobs::check_worker_commit();
 }
 
 /// Refuses `action` if the transaction has outlasted a move of the read-write endpoint.
@@ -408,7 +408,6 @@ pub fn finish_transaction() {
     release::finish_transaction();
     if IS_COMMITTING.swap(false, Relaxed) {
         get_server().finish_commit();
-        crate::scheduled_jobs::finish_transaction();
     }
     // A statement that commits internally, such as CALL, has had effects, so it cannot move to another server.
     let is_internal = !read_global!(ActivePortal).is_null();
@@ -416,6 +415,7 @@ pub fn finish_transaction() {
     ADMISSION_VERSION.store(u64::MAX, Relaxed);
     if !is_internal {
         crate::job_gate::end_job();
+        crate::scheduled_jobs::finish_transaction();
         IS_ADMITTED.store(false, Relaxed);
         IS_WRITE_FENCED.store(false, Relaxed);
     }

@@ -12,7 +12,7 @@ use branchline_compute_shared::ProcessClass;
 
 use crate::postgres::read_global;
 use crate::release::process_interrupts;
-use crate::scheduled_jobs::is_extension_process;
+use crate::scheduled_jobs::{check_admission, is_extension_process};
 use crate::session_state::sys;
 use crate::startup::get_server;
 
@@ -23,7 +23,11 @@ static IS_RUNNING: AtomicBool = AtomicBool::new(false);
 /// Runs before each statement, function and commit. Returns once a swap waits for the current transaction.
 pub fn begin_job() {
     static EXIT_CALLBACK: Once = Once::new();
-    if IS_RUNNING.load(Relaxed) || !is_extension_process() || read_global!(proc_exit_inprogress) {
+    if !is_extension_process() || read_global!(proc_exit_inprogress) {
+        return;
+    }
+    check_admission();
+    if IS_RUNNING.load(Relaxed) {
         return;
     }
     // SAFETY: the callback ignores its arguments.

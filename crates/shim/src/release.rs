@@ -7,6 +7,7 @@
 
 pub mod catalog_changes;
 mod direct_reads;
+pub mod large_objects;
 pub mod replies;
 
 use std::cell::Cell;

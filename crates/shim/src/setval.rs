@@ -30,7 +30,6 @@ fn run_setval(call: Call) -> usize {
         return call.run_original();
     };
     crate::admission::check_write_fence("execute setval()");
-    crate::scheduled_jobs::check_job_setval();
     // SAFETY: the transaction has locked the sequence, which is not temporary.
     unsafe {
         let schema = sys::get_namespace_name(sys::get_rel_namespace(sequence));

@@ -53,6 +53,7 @@ extern "C" fn attach_postmaster() {
         .and_then(|()| crate::slots::install_hooks())
         .and_then(|()| crate::advisory_locks::install_hooks())
         .and_then(|()| crate::read_only::install_hooks())
+        .and_then(|()| crate::release::large_objects::install_hooks())
         .and_then(|()| crate::commit_exposure::install_hooks())
         .and_then(|()| crate::explicit_flush::install_hooks())
         .and_then(|()| crate::index_prefetch::install_hooks())

@@ -22,6 +22,8 @@ declare_postgres_interface! {
         CMD_UPDATE: CmdType = 2;
         DatabaseRelationId: Oid = 1262;
         DescriptionRelationId: Oid = 2609;
+        LargeObjectMetadataRelationId: Oid = 2995;
+        LargeObjectRelationId: Oid = 2613;
         FirstGenbkiObjectId: Oid = 10000;
         FrozenTransactionId: TransactionId = 2;
         GUC_ACTION_SAVE: GucAction = 2;

@@ -9,8 +9,7 @@ use branchline_compute_shared::ConnectionKey;
 use rustix::net::{AddressFamily, SocketAddrAny, getpeername, getsockname};
 use rustix::process::getpid;
 
-use super::{PAUSE_REASON, admit_transaction, is_between_transactions, is_scheduled_job, sys, wait_while_paused};
-use crate::errors::{ADMIN_SHUTDOWN, raise_error};
+use super::{admit_transaction, exit_process, is_between_transactions, is_scheduled_job, wait_while_paused};
 use crate::postgres::{find_client_socket, read_global};
 use crate::startup::get_server;
 
@@ -96,6 +95,6 @@ pub fn check_input(socket: c_int) {
         && is_between_transactions()
         && !admit_transaction()
     {
-        raise_error(sys::FATAL, ADMIN_SHUTDOWN, format!("terminating connection because {PAUSE_REASON}"));
+        exit_process();
     }
 }

@@ -4,7 +4,7 @@ use std::ffi::c_int;
 
 use rustix::process::{Pid, getpid, test_kill_process};
 
-use super::{exit_if_paused, find_extension_worker, is_scheduled_job, sys};
+use super::{exit_if_revoked, find_extension_worker, is_scheduled_job, sys};
 use crate::admission::is_read_only_endpoint;
 use crate::agent_slots::is_agent_session;
 use crate::interception::Call;
@@ -15,7 +15,7 @@ const READ_ONLY_FLAG: c_int = 1 << 8;
 const PID_SHIFT: u32 = 9;
 
 pub struct Launcher {
-    pid: Pid,
+    pub pid: Pid,
     /// It is a client's session, or one of that session's workers.
     pub is_client: bool,
     /// That session's endpoint is read-only.
@@ -37,7 +37,7 @@ pub fn find_launcher() -> Option<Launcher> {
 }
 
 pub fn register_worker(call: Call) -> usize {
-    exit_if_paused();
+    exit_if_revoked();
     let mut launcher_flags = getpid().as_raw_pid() << PID_SHIFT;
     if !is_scheduled_job() && !is_agent_session() {
         launcher_flags |= CLIENT_FLAG;

@@ -1,0 +1,63 @@
+//! Applies the switch of a branch's scheduled jobs to its server, and ends the processes whose admission a pause has revoked.
+
+use std::time::Duration;
+
+use branchline_metadata::TableCache;
+use branchline_metadata::records::BranchRecord;
+use branchline_types::{BranchId, Error, Result, ScheduledJobs};
+use rustix::process::{Pid, test_kill_process};
+
+use crate::server::Server;
+
+const TERMINATION_INTERVAL: Duration = Duration::from_millis(50);
+
+/// Covers a move of `writes`, and a controller that fails before it has sent `SetScheduledJobs`.
+pub async fn follow_scheduled_jobs(branches: &TableCache<BranchRecord>, branch: BranchId, server: &Server) -> Error {
+    let mut applied = None;
+    loop {
+        let find_change = move |cache: &TableCache<BranchRecord>| {
+            Some(cache.get_record(&branch)?.scheduled_jobs).filter(|&jobs| Some(jobs) != applied)
+        };
+        let termination = async {
+            while terminate_revoked_jobs(server).await {}
+            std::future::pending().await
+        };
+        let jobs = tokio::select! {
+            jobs = branches.wait_until(find_change) => jobs,
+            jobs = termination => jobs,
+        };
+        if let Err(error) = server.shared.set_scheduled_jobs(jobs) {
+            return error;
+        }
+        applied = Some(jobs);
+    }
+}
+
+/// Serves `SetScheduledJobs`. A committing process cannot exit without the lease, whose loss ends the wait.
+pub async fn confirm_scheduled_jobs(server: &Server, jobs: ScheduledJobs) -> Result<()> {
+    server.shared.set_scheduled_jobs(jobs)?;
+    loop {
+        server.shared.confirm_route_change()?;
+        if jobs.is_enabled || !terminate_revoked_jobs(server).await {
+            return Ok(());
+        }
+    }
+}
+
+/// Returns false if there is no such process. Otherwise it signals them, and gives them time to exit.
+async fn terminate_revoked_jobs(server: &Server) -> bool {
+    let is_running = |pid: i32| Pid::from_raw(pid.max(0)).is_some_and(|pid| test_kill_process(pid).is_ok());
+    let mut admissions = server.shared.list_revoked_job_admissions();
+    admissions.retain(|admission| !is_running(admission.session_pid));
+    if admissions.is_empty() {
+        return false;
+    }
+    // The server wrote these IDs, and PostgreSQL signals only its own processes.
+    let pids = Vec::from_iter(admissions.iter().map(|admission| admission.pid));
+    let statement = format!("SELECT pg_terminate_backend(pid) FROM unnest(ARRAY{pids:?}) pid");
+    if let Err(error) = server.admin.execute_statements(&statement).await {
+        tracing::warn!(%error, ?pids, "the processes of paused jobs were not signaled");
+    }
+    tokio::time::sleep(TERMINATION_INTERVAL).await;
+    true
+}
