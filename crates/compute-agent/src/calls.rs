@@ -183,4 +183,5 @@ pub fn build_routes(agent: &Arc<Agent>) -> Router {
         })
         .into_routes(&agent.cluster.context.cluster_secret)
         .merge(crate::endpoint_state::build_routes(agent))
+        .merge(crate::jobs::build_routes(agent))
 }

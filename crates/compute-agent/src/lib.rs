@@ -50,6 +50,7 @@ mod import;
 mod initialize;
 mod installation;
 mod isolation;
+mod jobs;
 mod local_versions;
 mod metrics;
 mod monitor;

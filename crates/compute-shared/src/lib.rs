@@ -78,6 +78,8 @@ pub use wal_service::{
 pub const SHARED_DIRECTORY_NAME: &str = "shim";
 /// A session on the Unix socket with this `application_name` takes none of the `max_connections` process slots.
 pub const AGENT_APPLICATION_NAME: &str = "branchline agent";
+/// An agent's transaction lists in this setting, one on each line, the tables for which `history` shows `REVERT`.
+pub const REVERTED_TABLES_SETTING: &str = "branchline.reverted_tables";
 /// The environment variable that tells the shim its inherited descriptors, separated by commas.
 pub const DESCRIPTORS_VARIABLE: &str = "BRANCHLINE_DESCRIPTORS";
 /// Returns once the log has committed all WAL in a primary's buffers. It requires a superuser.

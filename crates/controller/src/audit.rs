@@ -26,7 +26,8 @@ const RECORDED_FIELDS: &str = "accept_collation_change dry_run \
                                allow_outbound branch cache_bytes databases discard_history endpoints force \
                                lifetime_seconds max_branch_count max_branch_ttl_seconds name node parent \
                                postgres_directory restore_logins retention_seconds rules scheduled_jobs_paused scope \
-                               shard_count standby_count target ttl_seconds";
+                               shard_count standby_count target ttl_seconds \
+                               add_columns apply batched keep_columns merge run skip_conflicts skip_tables table xids";
 
 pub fn extract_parameters(body: &[u8]) -> serde_json::Map<String, serde_json::Value> {
     let mut fields: serde_json::Map<_, _> = serde_json::from_slice(body).unwrap_or_default();

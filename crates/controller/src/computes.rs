@@ -62,7 +62,7 @@ impl RunningCompute {
     }
 }
 
-fn build_record(
+pub fn build_record(
     branch: BranchId,
     node: NodeName,
     postgres_directory: Option<PathBuf>,

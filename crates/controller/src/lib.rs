@@ -37,6 +37,7 @@ mod history;
 mod host_ranking;
 mod http;
 mod imports;
+mod jobs;
 #[cfg(test)]
 mod layering;
 mod limits;
@@ -57,6 +58,7 @@ mod request;
 mod reservations;
 mod resources;
 mod restore;
+mod reversals;
 mod route_fence;
 mod scheduled_jobs;
 mod server_logs;

@@ -8,7 +8,7 @@ use branchline_metadata::{Versioned, define_record};
 use branchline_types::{BranchId, DatabaseId, Result, Timestamp};
 use serde::{Deserialize, Serialize};
 
-use crate::api::{RestoreBranch, SetEndpoint, SwapCompute};
+use crate::api::{DiffTransactions, RestoreBranch, RevertTransactions, SetEndpoint, SwapCompute};
 
 pub type Outcome = Result<serde_json::Value>;
 
@@ -34,6 +34,8 @@ pub enum Operation {
     Restore { source: String, options: RestoreBranch, is_admin: bool },
     SetEndpoint { endpoint: String, options: SetEndpoint },
     Swap { branch: BranchId, options: SwapCompute },
+    Diff { branch: String, options: DiffTransactions },
+    Revert { branch: String, options: RevertTransactions },
 }
 
 impl Operation {
@@ -41,7 +43,16 @@ impl Operation {
         match self {
             Self::Restore { options, .. } => !options.endpoints.is_empty(),
             Self::SetEndpoint { .. } => true,
-            Self::Swap { .. } => false,
+            Self::Swap { .. } | Self::Diff { .. } | Self::Revert { .. } => false,
+        }
+    }
+
+    /// Returns the command and the branch's name, if the operation runs a job.
+    pub fn get_job_target(&self) -> Option<(&'static str, &str)> {
+        match self {
+            Self::Diff { branch, .. } => Some(("diff", branch)),
+            Self::Revert { branch, options } => Some((if options.apply { "revert --apply" } else { "revert" }, branch)),
+            Self::Restore { .. } | Self::SetEndpoint { .. } | Self::Swap { .. } => None,
         }
     }
 }

@@ -48,6 +48,17 @@ pub async fn resolve_target(
     Ok(ancestry)
 }
 
+/// Like [`resolve_target`], for the start of the retained history.
+pub async fn resolve_oldest_state(
+    controller: &Controller,
+    database: &DatabaseRecord,
+    source: &BranchRecord,
+) -> Result<Vec<ForkPoint>> {
+    let now = controller.clock.get_time();
+    let oldest_time = get_oldest_restorable_time(database, now);
+    TargetResolver { controller, source, oldest_time, now }.resolve_time(oldest_time).await
+}
+
 /// Returns the commit of the 64-bit `xid` in the retained history of `source`.
 pub async fn find_commit(
     controller: &Controller,

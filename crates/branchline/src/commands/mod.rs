@@ -12,10 +12,12 @@ mod deployment;
 mod endpoint;
 mod history;
 mod import;
+mod job;
 mod logs;
 mod metadata;
 mod node;
 mod restore;
+mod revert;
 mod swap;
 
 use branchline_types::{Error, Result};
@@ -68,6 +70,13 @@ pub enum Command {
     History(history::HistoryArguments),
     /// Create a branch at an earlier moment, warm its server and route endpoints to it
     Restore(restore::RestoreArguments),
+    /// Show the rows that transactions changed, before and after
+    Diff(revert::DiffArguments),
+    /// Undo transactions' row changes and keep every other commit; a dry run without --apply
+    Revert(revert::RevertArguments),
+    /// List and cancel the jobs of diff and revert
+    #[command(subcommand)]
+    Job(job::JobCommand),
     /// Replace a branch's server, even one that is dead or hung
     Swap(swap::SwapArguments),
     /// Flush, compact and delete all that retention allows
@@ -123,6 +132,9 @@ impl Command {
             Self::Endpoint(command) => command.run_command(session).await,
             Self::History(arguments) => arguments.run_command(session).await,
             Self::Restore(arguments) => arguments.run_command(session).await,
+            Self::Diff(arguments) => arguments.run_command(session).await,
+            Self::Revert(arguments) => arguments.run_command(session).await,
+            Self::Job(command) => command.run_command(session).await,
             Self::Swap(arguments) => arguments.run_command(session).await,
             Self::Gc { database } => database::collect_garbage(session, &database).await,
             Self::Deployment(command) => command.run_command(session).await,

@@ -202,6 +202,11 @@ impl AdminSessions {
         self.open_session_with_options(SESSION_OPTIONS).await
     }
 
+    /// Returns `None` for an absent or invalid database.
+    pub async fn open_session_in(&self, database: &str) -> Result<Option<Client>> {
+        self.connect_to_database(database.as_bytes(), SESSION_OPTIONS).await
+    }
+
     /// Opens a session that can also write on a branch that the read-write endpoint has left.
     pub async fn open_unfenced_session(&self) -> Result<Client> {
         self.open_session_with_options(&format!("{SESSION_OPTIONS} {UNFENCED_OPTIONS}")).await
@@ -272,6 +277,11 @@ impl AdminSessions {
     /// Tells whether a client has connected through a gateway since the last call.
     pub fn take_new_client_flag(&self) -> bool {
         self.has_new_client.swap(false, Ordering::Relaxed)
+    }
+
+    /// Counts as a new client.
+    pub fn defer_idle_stop(&self) {
+        self.has_new_client.store(true, Ordering::Relaxed);
     }
 
     pub fn has_new_client(&self) -> bool {

@@ -10,6 +10,7 @@ mod cluster;
 mod database;
 mod history;
 mod import;
+mod reversal;
 mod server_logs;
 
 pub use access::*;
@@ -20,6 +21,7 @@ pub use cluster::*;
 pub use database::*;
 pub use history::*;
 pub use import::*;
+pub use reversal::*;
 use serde::{Deserialize, Serialize};
 pub use server_logs::*;
 use utoipa::ToSchema;

@@ -22,7 +22,7 @@ use crate::tokens::{Caller, TokenRecord};
 use crate::{audit, tokens};
 
 /// The least scope of each route that does not need `admin`. The handlers check who owns a branch.
-const ROUTE_SCOPES: [(Method, &str, TokenScope); 13] = [
+const ROUTE_SCOPES: &[(Method, &str, TokenScope)] = &[
     (Method::GET, "/v1/nodes", TokenScope::Read),
     (Method::GET, "/v1/databases", TokenScope::Read),
     (Method::GET, "/v1/databases/{database}", TokenScope::Read),
@@ -36,6 +36,11 @@ const ROUTE_SCOPES: [(Method, &str, TokenScope); 13] = [
     (Method::DELETE, "/v1/databases/{database}/branches/{branch}", TokenScope::Branches),
     (Method::POST, "/v1/databases/{database}/branches/{branch}/restore", TokenScope::Restore),
     (Method::PUT, "/v1/databases/{database}/endpoints/{endpoint}", TokenScope::Restore),
+    (Method::POST, "/v1/databases/{database}/branches/{branch}/diff", TokenScope::Restore),
+    (Method::POST, "/v1/databases/{database}/branches/{branch}/revert", TokenScope::Restore),
+    (Method::GET, "/v1/databases/{database}/jobs", TokenScope::Read),
+    (Method::DELETE, "/v1/databases/{database}/jobs/{id}", TokenScope::Restore),
+    (Method::GET, "/v1/databases/{database}/job-output", TokenScope::Restore),
 ];
 
 /// These protect or delete data, or revoke access, so they succeed only once the loss of etcd cannot undo them.

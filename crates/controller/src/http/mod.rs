@@ -7,6 +7,7 @@ mod databases;
 mod history;
 mod imports;
 mod nodes;
+mod reversals;
 
 use std::sync::Arc;
 
@@ -53,6 +54,7 @@ pub fn build_routes(controller: Arc<Controller>) -> Result<Router> {
         .merge(history::build_routes())
         .merge(imports::build_routes())
         .merge(nodes::build_routes())
+        .merge(reversals::build_routes())
         .split_for_parts();
     let access_state = (controller.clone(), blake3::hash(token.trim().as_bytes()));
     Ok(routes

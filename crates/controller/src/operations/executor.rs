@@ -15,10 +15,10 @@ use tokio_util::task::AbortOnDropHandle;
 use crate::controller::{Controller, RETRY_DELAY};
 use crate::operation_records::{Operation, OperationRecord, Outcome, list_runnable};
 use crate::request::RequestId;
-use crate::{endpoints, restore, swap};
+use crate::{endpoints, restore, reversals, swap};
 
 /// An older operation neither starts nor resumes, so that production does not move long after its command has failed.
-/// A command that still waits submits it again.
+/// A command that still waits submits it again. A job can run for hours, so it always resumes.
 const START_TIMEOUT: Duration = Duration::from_secs(300);
 /// A later retry runs the operation again, and finds its steps committed.
 const OUTCOME_LIFETIME: Duration = Duration::from_secs(60);
@@ -54,7 +54,7 @@ async fn complete_operation(controller: Arc<Controller>, record: Arc<Versioned<O
 }
 
 async fn execute_operation(controller: &Controller, record: &Arc<Versioned<OperationRecord>>) -> Outcome {
-    if record.changed_at + START_TIMEOUT < controller.clock.get_time() {
+    if record.operation.get_job_target().is_none() && record.changed_at + START_TIMEOUT < controller.clock.get_time() {
         return Err(Error::unavailable(format!("the operation could not start or resume within {START_TIMEOUT:?}")));
     }
     let request = RequestId::for_operation(record.clone());
@@ -71,6 +71,18 @@ async fn execute_operation(controller: &Controller, record: &Arc<Versioned<Opera
         Operation::SetEndpoint { endpoint, options } => {
             let database = load_database.await?;
             encode_result(endpoints::set_endpoint(controller, &request, &database, endpoint, options).await)
+        }
+        Operation::Diff { branch, options } => {
+            let database = load_database.await?;
+            encode_result(
+                Box::pin(reversals::diff_transactions(controller, &request, &database, branch, options)).await,
+            )
+        }
+        Operation::Revert { branch, options } => {
+            let database = load_database.await?;
+            encode_result(
+                Box::pin(reversals::revert_transactions(controller, &request, &database, branch, options)).await,
+            )
         }
         Operation::Swap { branch, options } => {
             encode_result(swap::swap_compute(controller, &request, *branch, options).await)

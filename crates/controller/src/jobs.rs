@@ -1,0 +1,233 @@
+//! Supervises a job of the crate `jobs`, and keeps one temporary branch for each snapshot that it needs.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use branchline_jobs::{CancelJob, GetJobProgress, JobStatus, JobTask, ReadJobOutput, RunJob, SnapshotId};
+use branchline_metadata::Transaction;
+use branchline_metadata::records::{BranchRecord, DatabaseRecord};
+use branchline_types::{BranchId, Error, ErrorKind, Lsn, NodeName, Result};
+use futures::future::{join_all, try_join_all};
+use serde::de::DeserializeOwned;
+use serde_json::Value;
+use tokio::time::{Instant, sleep};
+
+use crate::api::{CreateBranch, Job, JobOutput, JobOutputPage, Target};
+use crate::controller::Controller;
+use crate::operation_records::OperationRecord;
+use crate::placement::Priority;
+use crate::request::RequestId;
+use crate::sources::ResolvedSource;
+use crate::{branches, computes, names, targets};
+
+const CALL_TIMEOUT: Duration = Duration::from_secs(10);
+const RESTART_DELAY: Duration = Duration::from_millis(500);
+/// A job fails if no call of it succeeds for this long, or after this many restarts.
+const OUTAGE_TIMEOUT: Duration = Duration::from_secs(120);
+const MAX_RESTART_COUNT: u32 = 20;
+/// Removes the branches that a failed controller has left.
+const SNAPSHOT_TTL_SECONDS: u64 = 2 * 86_400;
+
+fn get_job_id(request_id: &str) -> String {
+    request_id.chars().take(16).collect()
+}
+
+fn format_snapshot_prefix(job: &str) -> String {
+    format!("job-{job}-")
+}
+
+async fn delete_snapshot(controller: &Controller, database: &DatabaseRecord, id: BranchId) -> Result<()> {
+    while let Some(branch) = controller.metadata.get_record::<BranchRecord>(&id).await?
+        && branch.deleted_at.is_none()
+    {
+        controller.metadata.commit_transaction(branches::build_deletion(controller, database, &branch).await?).await?;
+    }
+    Ok(())
+}
+
+async fn list_snapshots(
+    controller: &Controller,
+    database: &DatabaseRecord,
+    job: &str,
+) -> Result<BTreeMap<SnapshotId, BranchId>> {
+    let prefix = format_snapshot_prefix(job);
+    let branches = controller.metadata.list_known_records::<BranchRecord>(&database.id).await?;
+    let candidates = branches.iter().filter(|branch| branch.deleted_at.is_none() && branch.owner.is_none());
+    Ok(candidates.filter_map(|branch| Some((branch.name.strip_prefix(&prefix)?.parse().ok()?, branch.id))).collect())
+}
+
+async fn delete_snapshots(controller: &Controller, database: &DatabaseRecord, job: &str) -> Result<()> {
+    let snapshots = list_snapshots(controller, database, job).await?;
+    try_join_all(snapshots.into_values().map(|id| delete_snapshot(controller, database, id))).await.map(drop)
+}
+
+struct Supervisor<'a> {
+    controller: &'a Controller,
+    request: &'a RequestId,
+    database: &'a DatabaseRecord,
+    source: BranchId,
+    branch: BranchId,
+    task: JobTask,
+    job: String,
+    snapshots: BTreeMap<SnapshotId, BranchId>,
+}
+
+/// Runs `task` on the server of `branch`, with snapshots from the history of `source`.
+pub async fn run_job<T: DeserializeOwned>(
+    controller: &Controller,
+    request: &RequestId,
+    database: &DatabaseRecord,
+    source: BranchId,
+    branch: BranchId,
+    task: JobTask,
+) -> Result<(T, JobOutput)> {
+    let job = get_job_id(&request.id);
+    let snapshots = list_snapshots(controller, database, &job).await?;
+    let mut supervisor =
+        Supervisor { controller, request, database, source, branch, task, job: job.clone(), snapshots };
+    let result = supervisor.wait_for_result().await;
+    if let Err(error) = delete_snapshots(controller, database, &job).await {
+        tracing::warn!(%error, job, "a job's branches stay until their TTL ends");
+    }
+    let (value, node) = result?;
+    Ok((serde_json::from_value(value).map_err(Error::internal)?, JobOutput { job, node: node.to_string(), offset: 0 }))
+}
+
+impl Supervisor<'_> {
+    async fn wait_for_result(&mut self) -> Result<(Value, NodeName)> {
+        let (mut last_reply_time, mut restart_count) = (Instant::now(), 0);
+        loop {
+            let error = match self.advance_job().await {
+                Err(error) if last_reply_time.elapsed() > OUTAGE_TIMEOUT => return Err(error),
+                Err(error) => error,
+                Ok(result) => {
+                    last_reply_time = Instant::now();
+                    match result {
+                        None => continue,
+                        Some(Err(error)) if restart_count < MAX_RESTART_COUNT => {
+                            restart_count += 1;
+                            error
+                        }
+                        Some(result) => return result,
+                    }
+                }
+            };
+            if !error.is_retryable() {
+                return Err(error);
+            }
+            tracing::info!(%error, job = self.job, "repeating a job");
+            sleep(RESTART_DELAY).await;
+        }
+    }
+
+    /// Returns the job's result once it has one.
+    async fn advance_job(&mut self) -> Result<Option<Result<(Value, NodeName)>>> {
+        let Self { controller, database, branch, .. } = *self;
+        let server = computes::ensure_production_server(controller, branch).await?;
+        let (job, task, snapshots) = (self.job.clone(), self.task.clone(), self.snapshots.clone());
+        let call = RunJob { job, branch, compute: server.id, task, snapshots };
+        let needed_snapshots = match controller.call_node(&server.node, &call, CALL_TIMEOUT).await? {
+            JobStatus::Finished(result) => return Ok(Some(result.map(|value| (value, server.node)))),
+            JobStatus::Running { needed_snapshots } => needed_snapshots,
+        };
+        let unused = self.snapshots.iter().filter(|(id, _)| !needed_snapshots.contains_key(id));
+        let deletions: Vec<_> = unused.map(|(_, &id)| delete_snapshot(controller, database, id)).collect();
+        let creations: Vec<_> =
+            needed_snapshots.iter().map(|(&id, &lsn)| self.ensure_snapshot(id, lsn, &server.node)).collect();
+        let (_, branches) = tokio::try_join!(try_join_all(deletions), try_join_all(creations))?;
+        self.snapshots = needed_snapshots.into_keys().zip(branches).collect();
+        Ok(None)
+    }
+
+    async fn ensure_snapshot(&self, id: SnapshotId, lsn: Lsn, node: &NodeName) -> Result<BranchId> {
+        let Self { controller, database, .. } = *self;
+        if let Some(&branch) = self.snapshots.get(&id) {
+            return Ok(branch);
+        }
+        let name = format!("{}{id}", format_snapshot_prefix(&self.job));
+        let options = CreateBranch { name, ttl_seconds: Some(SNAPSHOT_TTL_SECONDS), ..CreateBranch::default() };
+        let build_transaction = || async {
+            let (branch, target) =
+                (controller.metadata.get_required::<BranchRecord>(&self.source).await?, Target::Lsn(lsn));
+            let postgres_directory = branch.postgres_directory.clone();
+            let source = async {
+                let ancestry = targets::resolve_target(controller, database, &branch, target).await?;
+                Ok(ResolvedSource { branch, ancestry, target, writes: None })
+            };
+            let (transaction, id) =
+                branches::build_creation_from_source(controller, database, &options, None, source).await?;
+            Ok((
+                transaction.put_record(&computes::build_record(
+                    id,
+                    node.clone(),
+                    postgres_directory,
+                    Priority::TestBranch,
+                )),
+                id,
+            ))
+        };
+        Box::pin(self.request.commit_once(controller, &options.name, build_transaction)).await
+    }
+}
+
+async fn describe_job(controller: &Controller, database: &DatabaseRecord, record: &OperationRecord) -> Option<Job> {
+    let (command, branch) = record.operation.get_job_target().filter(|_| record.outcome.is_none())?;
+    let branch = names::find_branch_without_waiting(controller, database, branch).await.ok()?;
+    let call = GetJobProgress { job: get_job_id(&record.request_id) };
+    let progress = computes::call_agent(controller, branch.id, &call, CALL_TIMEOUT).await.ok().flatten().flatten();
+    Some(Job {
+        id: call.job,
+        command: command.into(),
+        branch: branch.value.name,
+        started_at: record.changed_at,
+        progress,
+    })
+}
+
+pub async fn list_jobs(controller: &Controller, database: &DatabaseRecord) -> Result<Vec<Job>> {
+    let mut records = controller.metadata.list_known_records::<OperationRecord>(&database.id).await?;
+    records.sort_by_key(|record| record.revision);
+    Ok(join_all(records.iter().map(|record| describe_job(controller, database, record)))
+        .await
+        .into_iter()
+        .flatten()
+        .collect())
+}
+
+/// What the job has committed stays.
+pub async fn cancel_job(
+    controller: &Controller,
+    request: &RequestId,
+    database: &DatabaseRecord,
+    job: &str,
+) -> Result<()> {
+    let build_transaction = || async {
+        let records = controller.metadata.list_known_records::<OperationRecord>(&database.id).await?;
+        let record = records.iter().find(|record| record.outcome.is_none() && get_job_id(&record.request_id) == job);
+        let target = record.and_then(|record| Some((record, record.operation.get_job_target()?.1)));
+        let (record, branch) =
+            target.ok_or_else(|| Error::not_found(format!("{} has no running job {job}", database.name)))?;
+        let outcome = Some(Err(Error::internal(format!("job {job} was canceled"))));
+        let canceled = OperationRecord { outcome, changed_at: controller.clock.get_time(), ..record.value.clone() };
+        Ok((Transaction::new().require_unchanged(record).put_record(&canceled), branch.to_owned()))
+    };
+    let branch: String = request.commit_once(controller, "cancel", build_transaction).await?;
+    match names::find_branch_without_waiting(controller, database, &branch).await {
+        Err(error) if error.kind == ErrorKind::NotFound => {}
+        result => {
+            _ = computes::call_agent(controller, result?.id, &CancelJob { job: job.into() }, CALL_TIMEOUT).await?
+        }
+    }
+    delete_snapshots(controller, database, job).await
+}
+
+pub async fn read_output(
+    controller: &Controller,
+    database: &DatabaseRecord,
+    output: JobOutput,
+) -> Result<JobOutputPage> {
+    let node = names::find_node(controller, &output.node).await?;
+    let call = ReadJobOutput { database: database.id, job: output.job, offset: output.offset };
+    let lines = controller.call_node(&node.name, &call, CALL_TIMEOUT).await?;
+    Ok(JobOutputPage { next_offset: call.offset + lines.len() as u64, lines })
+}

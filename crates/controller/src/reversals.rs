@@ -1,0 +1,205 @@
+//! Finds the transactions of a `diff` or a `revert` in the history, and runs its job.
+
+use std::collections::BTreeSet;
+
+use branchline_jobs::{JobKind, JobTask};
+use branchline_metadata::records::{BranchRecord, DatabaseRecord};
+use branchline_revert::{DiffTask, RevertTask, TransactionSet};
+use branchline_rpc::calls::history::GetNextXid;
+use branchline_types::{Error, ErrorKind, Lsn, Result, TableChange};
+use futures::{StreamExt, TryStreamExt, stream};
+
+use crate::api::{
+    Diff, DiffTransactions, HistoryEntry, HistoryQuery, Reversal, RevertTransactions, Target, WRITES_BRANCH,
+};
+use crate::controller::Controller;
+use crate::request::RequestId;
+use crate::sources::Production;
+use crate::{first_shard, history, jobs, names, targets};
+
+const MAX_XID_COUNT: usize = 10_000;
+const MAX_JOB_COUNT: usize = 16;
+const MAX_CONCURRENT_SEARCHES: usize = 16;
+const MIN_START_DISTANCE_BYTES: u64 = 64 << 10;
+
+pub fn validate_selection(xids: &[u64], run: Option<u64>) -> Result<()> {
+    if xids.is_empty() == run.is_none() || xids.len() > MAX_XID_COUNT {
+        return Err(Error::invalid_input(format!("pass either run, or between 1 and {MAX_XID_COUNT} xids")));
+    }
+    Ok(())
+}
+
+pub fn validate_reversal(options: &RevertTransactions) -> Result<()> {
+    if !(options.merge || options.add_columns.is_empty() && options.keep_columns.is_empty()) {
+        return Err(Error::invalid_input("add_columns and keep_columns require merge"));
+    }
+    if let Some(count) = options.job_count.filter(|count| !(1..=MAX_JOB_COUNT).contains(count)) {
+        return Err(Error::invalid_input(format!("job_count={count} is not between 1 and {MAX_JOB_COUNT}")));
+    }
+    validate_selection(&options.xids, options.run)
+}
+
+/// The transactions that a request names.
+struct Selection {
+    /// The branch that the name means now.
+    branch: BranchRecord,
+    /// A branch whose history has the commits. It differs only for those that `writes` has left behind.
+    source: BranchRecord,
+    /// Oldest first, and not empty.
+    entries: Vec<HistoryEntry>,
+}
+
+async fn select_transactions(
+    controller: &Controller,
+    database: &DatabaseRecord,
+    name: &str,
+    xids: &[u64],
+    run: Option<u64>,
+) -> Result<Selection> {
+    let branch = names::find_branch(controller, database, name).await?.value;
+    let production = &Production::load_without_waiting(controller, database).await?;
+    let named_branch = &branch;
+    let search_commit = |xid: u64| async move {
+        let mut source = named_branch.clone();
+        if name == WRITES_BRANCH {
+            let origin = production.find_branch_with_commit(xid).await?.value;
+            if origin.id != source.id && targets::find_commit(controller, database, &source, xid).await?.is_none() {
+                source = origin;
+            }
+        }
+        let query = HistoryQuery { xid: run.is_none().then_some(xid), run, ..HistoryQuery::default() };
+        let entries = Box::pin(history::search_history(controller, database, &source, query)).await?.transactions;
+        if entries.is_empty() {
+            return Err(Error::refused(format!(
+                "transaction {xid} has no commit in the retained history of {}",
+                source.name
+            )));
+        }
+        Ok((source, entries))
+    };
+    let xids: BTreeSet<_> = xids.iter().copied().chain(run).collect();
+    let results: Vec<_> = stream::iter(xids).map(search_commit).buffered(MAX_CONCURRENT_SEARCHES).try_collect().await?;
+    let source = results[0].0.clone();
+    if let Some((other, _)) = results.iter().find(|(other, _)| other.id != source.id) {
+        return Err(Error::refused(format!(
+            "the XIDs belong to both {} and {}; name a branch",
+            source.name, other.name
+        )));
+    }
+    let mut entries: Vec<_> = results.into_iter().flat_map(|(_, entries)| entries).collect();
+    entries.sort_by_key(|entry| entry.lsn);
+    Ok(Selection { branch, source, entries })
+}
+
+/// The WAL has no record of each row that these actions remove.
+fn refuse_lost_tables(database: &DatabaseRecord, selection: &Selection) -> Result<()> {
+    for entry in &selection.entries {
+        let is_loss = |action: &str| TableChange::is_destructive(action) && !TableChange::has_exact_count(action);
+        if let Some(change) = entry.changes.iter().find(|change| is_loss(&change.action)) {
+            return Err(Error::refused(format!(
+                "transaction {0} ran {1} on {2}, which logs no rows; copy the table from the branch that `branchline restore \
+                 {3}/{4} --before-xid {0}` creates",
+                entry.xid,
+                change.action,
+                change.table.as_deref().unwrap_or("a table"),
+                database.name,
+                selection.source.name
+            )));
+        }
+    }
+    Ok(())
+}
+
+/// Returns a record boundary before `end_lsn` at which `xid` was not assigned yet.
+async fn find_start_lsn(
+    controller: &Controller,
+    database: &DatabaseRecord,
+    source: &BranchRecord,
+    xid: u64,
+    end_lsn: Lsn,
+) -> Result<Lsn> {
+    let mut distance = MIN_START_DISTANCE_BYTES;
+    loop {
+        let target = Target::Lsn(Lsn(end_lsn.0.saturating_sub(distance)));
+        let (ancestry, is_oldest) = match targets::resolve_target(controller, database, source, target).await {
+            Err(error) if error.kind == ErrorKind::Refused => {
+                (targets::resolve_oldest_state(controller, database, source).await?, true)
+            }
+            result => (result?, false),
+        };
+        let call = GetNextXid { branch: ancestry[0].branch, lsn: ancestry[0].position.lsn };
+        if first_shard::call_first_shard(controller, database.id, &call).await? <= xid {
+            return Ok(call.lsn);
+        }
+        if is_oldest {
+            return Err(Error::refused(format!(
+                "transaction {xid} began before the retained history; use `branchline restore`"
+            )));
+        }
+        distance *= 2;
+    }
+}
+
+async fn locate_transactions(
+    controller: &Controller,
+    database: &DatabaseRecord,
+    selection: &Selection,
+) -> Result<TransactionSet> {
+    refuse_lost_tables(database, selection)?;
+    let Selection { source, entries, .. } = selection;
+    let oldest = entries.iter().min_by_key(|entry| entry.xid).expect("a selection has an entry");
+    let forks = source.ancestry.iter().rev().map(|fork| (fork.branch, fork.position.lsn));
+    let tables = entries.iter().flat_map(|entry| &entry.changes).filter_map(|change| change.table.clone());
+    Ok(TransactionSet {
+        xids: entries.iter().map(|entry| entry.xid).collect(),
+        end_lsn: entries[entries.len() - 1].lsn,
+        logs: forks.chain([(source.id, Lsn::MAX)]).collect(),
+        wal_segment_bytes: database.wal_segment_bytes,
+        listed_tables: Vec::from_iter(BTreeSet::from_iter(tables)),
+        start_lsn: Box::pin(find_start_lsn(controller, database, source, oldest.xid, entries[0].lsn)).await?,
+    })
+}
+
+fn build_task(kind: JobKind, parameters: impl serde::Serialize) -> JobTask {
+    JobTask { kind, parameters: serde_json::to_value(parameters).expect("a task serializes as JSON") }
+}
+
+pub async fn diff_transactions(
+    controller: &Controller,
+    request: &RequestId,
+    database: &DatabaseRecord,
+    name: &str,
+    options: &DiffTransactions,
+) -> Result<Diff> {
+    let selection = select_transactions(controller, database, name, &options.xids, options.run).await?;
+    let transactions = locate_transactions(controller, database, &selection).await?;
+    let task = build_task(
+        JobKind::Diff,
+        DiffTask { transactions, table: options.table.clone(), max_row_count: options.limit },
+    );
+    let (report, output) =
+        jobs::run_job(controller, request, database, selection.source.id, selection.branch.id, task).await?;
+    Ok(Diff { report, output })
+}
+
+pub async fn revert_transactions(
+    controller: &Controller,
+    request: &RequestId,
+    database: &DatabaseRecord,
+    name: &str,
+    options: &RevertTransactions,
+) -> Result<Reversal> {
+    let selection = select_transactions(controller, database, name, &options.xids, options.run).await?;
+    let Selection { branch, source, .. } = &selection;
+    if source.id != branch.id {
+        return Err(Error::refused(format!(
+            "the transactions committed on {}, and {}, which has writes now, does not contain them",
+            source.name, branch.name
+        )));
+    }
+    let transactions = locate_transactions(controller, database, &selection).await?;
+    let head_lsn = controller.log.get_head_without_restart(branch.id).await?.lsn;
+    let task = build_task(JobKind::Revert, RevertTask { transactions, head_lsn, options: options.clone() });
+    let (report, output) = jobs::run_job(controller, request, database, branch.id, branch.id, task).await?;
+    Ok(Reversal { report, branch: branch.name.clone(), output })
+}

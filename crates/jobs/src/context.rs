@@ -1,0 +1,122 @@
+//! What a running job can use.
+
+use std::collections::BTreeMap;
+use std::fs::File;
+use std::io::{BufRead, BufReader, BufWriter, Seek, SeekFrom, Write};
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use branchline_log::LogClient;
+use branchline_types::{BranchId, Error, Lsn, Result};
+use parking_lot::Mutex;
+use serde::Serialize;
+use tokio::sync::watch;
+use tokio::time::{Instant, sleep};
+use tokio_postgres::Client;
+
+use crate::SnapshotId;
+
+const SERVER_START_TIMEOUT: Duration = Duration::from_secs(60);
+const SERVER_POLL_INTERVAL: Duration = Duration::from_millis(10);
+const OUTPUT_PAGE_BYTES: usize = 1 << 20;
+
+#[async_trait::async_trait]
+pub trait SessionSource: Send + Sync {
+    /// Opens a superuser's session, to which the write fence applies. `None` selects any PostgreSQL database.
+    async fn open_session(&self, branch: BranchId, database: Option<&str>) -> Result<Client>;
+}
+
+#[derive(Clone)]
+pub struct JobHost {
+    pub sessions: Arc<dyn SessionSource>,
+    pub log: LogClient,
+    /// For unnamed temporary files.
+    pub directory: PathBuf,
+}
+
+#[derive(Default)]
+pub(crate) struct JobState {
+    pub needed_snapshots: BTreeMap<SnapshotId, Lsn>,
+    pub snapshots: BTreeMap<SnapshotId, BranchId>,
+    pub result: Option<Result<serde_json::Value>>,
+}
+
+pub struct JobContext {
+    /// It stays the same when the job starts again.
+    pub id: String,
+    pub branch: BranchId,
+    pub host: JobHost,
+    pub(crate) state: watch::Sender<JobState>,
+    pub(crate) progress: Mutex<String>,
+    output: Mutex<BufWriter<File>>,
+}
+
+impl JobContext {
+    pub(crate) fn new(id: String, branch: BranchId, host: JobHost) -> Result<Self> {
+        let output = Mutex::new(BufWriter::new(tempfile::tempfile_in(&host.directory)?));
+        Ok(Self { id, branch, host, state: watch::Sender::default(), progress: Mutex::default(), output })
+    }
+
+    /// Connects to the server of the job's branch.
+    pub async fn open_session(&self, database: Option<&str>) -> Result<Client> {
+        self.host.sessions.open_session(self.branch, database).await
+    }
+
+    /// Requests a branch at the last record boundary at or before `lsn`. Its server starts in the background.
+    pub fn open_snapshot(&self, lsn: Lsn) -> Snapshot<'_> {
+        let id = rand::random();
+        self.state.send_modify(|state| _ = state.needed_snapshots.insert(id, lsn));
+        Snapshot { context: self, id }
+    }
+
+    pub fn report_progress(&self, text: String) {
+        *self.progress.lock() = text;
+    }
+
+    /// Appends a line of JSON, which the client can read once the job has finished.
+    pub fn write_output(&self, value: &impl Serialize) -> Result<()> {
+        let mut output = self.output.lock();
+        serde_json::to_writer(&mut *output, value).map_err(Error::unavailable)?;
+        Ok(output.write_all(b"\n")?)
+    }
+
+    pub(crate) fn read_output(&self, offset: u64) -> Result<String> {
+        let mut output = self.output.lock();
+        output.seek(SeekFrom::Start(offset))?;
+        let (mut reader, mut lines) = (BufReader::new(output.get_ref()), String::new());
+        while lines.len() < OUTPUT_PAGE_BYTES && reader.read_line(&mut lines)? > 0 {}
+        Ok(lines)
+    }
+}
+
+/// A private, writable branch, which is deleted after this value is dropped.
+pub struct Snapshot<'a> {
+    context: &'a JobContext,
+    id: SnapshotId,
+}
+
+impl Snapshot<'_> {
+    pub async fn wait_for_branch(&self) -> BranchId {
+        let mut states = self.context.state.subscribe();
+        let state = states.wait_for(|state| state.snapshots.contains_key(&self.id)).await;
+        state.expect("the context has the sender").snapshots[&self.id]
+    }
+
+    pub async fn open_session(&self, database: Option<&str>) -> Result<Client> {
+        let branch = self.wait_for_branch().await;
+        let deadline = Instant::now() + SERVER_START_TIMEOUT;
+        loop {
+            match self.context.host.sessions.open_session(branch, database).await {
+                Err(error) if error.is_retryable() && Instant::now() < deadline => sleep(SERVER_POLL_INTERVAL).await,
+                result => return result,
+            }
+        }
+    }
+}
+
+impl Drop for Snapshot<'_> {
+    fn drop(&mut self) {
+        self.context.state.send_modify(|state| _ = state.needed_snapshots.remove(&self.id));
+    }
+}

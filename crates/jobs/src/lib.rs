@@ -1,0 +1,15 @@
+//! Long SQL jobs, such as a reversal. A job runs in the agent of its branch's server, and a controller supervises it.
+//!
+//! The controller repeats [`RunJob`] until it returns a result. Each reply lists the [`Snapshot`]s that the job needs,
+//! and the controller keeps one temporary branch for each, with a server on the same agent.
+//!
+//! A job has no durable state here. After a failover, a swap or an `Unavailable` error it starts again from the beginning,
+//! so it must be idempotent. Cancellation drops its future.
+
+mod context;
+mod protocol;
+mod registry;
+
+pub use context::{JobContext, JobHost, SessionSource, Snapshot};
+pub use protocol::*;
+pub use registry::JobRegistry;

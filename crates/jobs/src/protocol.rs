@@ -1,0 +1,65 @@
+//! The calls from a controller to the agent that runs a job.
+
+use std::collections::BTreeMap;
+
+use branchline_rpc::define_call;
+use branchline_types::{BranchId, ComputeId, DatabaseId, Lsn, Result};
+use serde::{Deserialize, Serialize};
+use serde_json::Value;
+
+/// It is random, so that a restarted job gets no branch that it has written to.
+pub type SnapshotId = u32;
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum JobKind {
+    Diff,
+    Revert,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct JobTask {
+    pub kind: JobKind,
+    pub parameters: Value,
+}
+
+/// Starts the job unless it has started for the same `compute`, and waits briefly for a change of its state.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct RunJob {
+    pub job: String,
+    pub branch: BranchId,
+    pub compute: ComputeId,
+    pub task: JobTask,
+    pub snapshots: BTreeMap<SnapshotId, BranchId>,
+}
+define_call!(RunJob => JobStatus);
+
+#[derive(Debug, Serialize, Deserialize)]
+pub enum JobStatus {
+    Running {
+        needed_snapshots: BTreeMap<SnapshotId, Lsn>,
+    },
+    /// After a retryable error, the next call starts the job again.
+    Finished(Result<Value>),
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct GetJobProgress {
+    pub job: String,
+}
+define_call!(GetJobProgress => Option<String>);
+
+/// Returns once the job has stopped.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct CancelJob {
+    pub job: String,
+}
+define_call!(CancelJob => ());
+
+/// Returns whole lines from the byte `offset`. They are empty at the end.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct ReadJobOutput {
+    pub database: DatabaseId,
+    pub job: String,
+    pub offset: u64,
+}
+define_call!(ReadJobOutput => String);

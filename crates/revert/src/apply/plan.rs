@@ -1,0 +1,123 @@
+//! Decides what to write for each row.
+
+use std::collections::BTreeMap;
+
+use branchline_postgres_format::Oid;
+use foldhash::HashMap;
+use tokio_postgres::types::Type;
+
+use super::merge::merge_row;
+use super::{Note, Reverter, Verdict};
+use crate::catalog::Tables;
+use crate::chains::{Chain, ChainIndex, ChainState};
+use crate::session::{Row, Session, SqlError, SqlResult};
+use crate::values::read_versions;
+
+pub struct RowWrite {
+    pub index: ChainIndex,
+    /// Its `live` is the version that the write replaces.
+    pub chain: Chain,
+    pub old: Option<Row>,
+    pub new: Option<Row>,
+}
+
+#[derive(Default)]
+pub struct Plan {
+    pub writes: Vec<RowWrite>,
+    pub conflicts: Vec<(ChainIndex, Note)>,
+    /// Rows whose live version has ended since the chain was read.
+    pub stale_rows: Vec<(ChainIndex, Chain)>,
+}
+
+/// Returns the reason for a conflict that does not depend on the values.
+fn find_conflict(chain: &Chain, should_merge: bool, has_insert_trigger: bool) -> Option<&'static str> {
+    Some(match chain.state {
+        ChainState::Clean => return None,
+        ChainState::WrittenSince if chain.live.is_none() => "deleted since",
+        ChainState::WrittenSince if !should_merge => "written since",
+        ChainState::WrittenSince if chain.has_moved_since && has_insert_trigger => {
+            "moved to another partition since, beside a BEFORE INSERT trigger"
+        }
+        ChainState::WrittenSince => return None,
+        ChainState::Interleaved => "written between two of the transactions; revert them one at a time, newest first",
+        ChainState::PartlyReverted | ChainState::Reverted { .. } => "partly reverted by a command with other XIDs",
+        ChainState::Reapplied => "its reversal was reverted; revert the later XID instead",
+    })
+}
+
+impl Reverter<'_> {
+    /// Omits the clean rows, whose values are known, and those whose version has ended.
+    async fn read_live_rows(
+        session: &Session,
+        tables: &Tables,
+        chains: &[(ChainIndex, Chain)],
+    ) -> SqlResult<HashMap<ChainIndex, Row>> {
+        let mut versions_by_table = BTreeMap::<Oid, Vec<_>>::new();
+        for (index, chain) in chains {
+            if let Some((location, xmin)) = chain.live.filter(|_| chain.state != ChainState::Clean) {
+                versions_by_table.entry(location.table).or_default().push((location.tid, xmin, *index));
+            }
+        }
+        let mut rows = HashMap::default();
+        for (oid, versions) in versions_by_table {
+            // A row has moved to a partition that the transaction has not locked.
+            let table = tables.get(&oid).ok_or(SqlError::Contention)?;
+            let store_row = |position: usize, xmin, row| {
+                let (_, expected_xmin, index) = versions[position];
+                rows.extend((xmin == expected_xmin).then_some((index, row)));
+                Ok(())
+            };
+            read_versions(session, table, versions.iter().map(|version| version.0), store_row).await?;
+        }
+        Ok(rows)
+    }
+
+    pub(super) async fn plan_writes(&self, session: &Session, tables: &Tables, rows: &[ChainIndex]) -> SqlResult<Plan> {
+        let chains: Vec<_> = rows.iter().map(|&index| (index, self.mistake.get_chain(index))).collect();
+        let mut live_rows = Self::read_live_rows(session, tables, &chains).await?;
+        let (mut plan, mut counters, mut operands) = (Plan::default(), Vec::new(), <[Row; 3]>::default());
+        for (index, chain) in chains {
+            let [before, after] = self.values.read_row(index)?;
+            let old = if chain.state == ChainState::Clean { after.clone() } else { live_rows.remove(&index) };
+            if old.is_none() && chain.live.is_some() {
+                plan.stale_rows.push((index, chain));
+                continue;
+            }
+            let root = self.mistake.get_root_table(&chain);
+            let has_insert_trigger = root.has_insert_trigger || tables[&root.oid].has_insert_trigger;
+            let new = match (find_conflict(&chain, self.options.merge, has_insert_trigger), &after, &old) {
+                (Some(reason), ..) => Err(reason.to_owned()),
+                (None, Some(after), Some(live)) => {
+                    let get_policy = |column| self.policies.get(&(root.oid, column)).copied();
+                    merge_row(&root.columns, get_policy, before.as_ref(), after, live).map(|row| {
+                        for column in row.counters {
+                            counters.push((plan.writes.len(), column));
+                            for (list, version) in operands.iter_mut().zip([live, after].into_iter().chain(&before)) {
+                                list.push(version[column].clone());
+                            }
+                        }
+                        row.values
+                    })
+                }
+                (None, ..) => Ok(before),
+            };
+            match new {
+                Ok(new) => plan.writes.push(RowWrite { index, chain, old, new }),
+                Err(reason) => {
+                    plan.conflicts.push((index, self.build_note(Verdict::Conflict, &reason, old.as_ref(), &chain)?))
+                }
+            }
+        }
+        if !counters.is_empty() {
+            let query = "SELECT (live::numeric - after::numeric + before::numeric)::text \
+                FROM unnest($1, $2, $3) WITH ORDINALITY d (live, after, before, position) ORDER BY position";
+            let parameters = operands.each_ref().map(|list| (list as _, Type::TEXT_ARRAY));
+            for ((write, column), sum) in
+                counters.into_iter().zip(session.client.query_typed(query, &parameters).await?)
+            {
+                plan.writes[write].new.as_mut().expect("only an update has counters")[column] = sum.get(0);
+            }
+        }
+        Ok(plan)
+    }
+}

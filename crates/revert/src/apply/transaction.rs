@@ -1,0 +1,263 @@
+//! One transaction of a reversal.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use branchline_compute_shared::REVERTED_TABLES_SETTING;
+use branchline_postgres_format::Oid;
+use branchline_types::Error;
+use tokio_postgres::types::Type;
+
+use super::constraints::{ChangedKeys, Keys, filter_keys};
+use super::statements::{WriteResult, execute_writes};
+use super::{Outcome, Reverter, Target, Verdict};
+use crate::catalog::{KeyRole, Tables, load_tables};
+use crate::chains::{Chain, ChainIndex, ChainState};
+use crate::marker::MARKER_PREFIX;
+use crate::session::{Session, SqlError, SqlResult};
+
+const ROWS_PER_STATEMENT: usize = 5000;
+/// A row that other transactions overwrite in this many passes is a conflict.
+const MAX_STALE_PASSES: u32 = 20;
+
+#[derive(Clone, Copy, PartialEq)]
+pub enum Locking {
+    Rows,
+    /// Like `Rows`, but it takes at once the table locks that it can need, because concurrent batches could not upgrade theirs.
+    Batch,
+    /// Other writers of the tables wait for the commit.
+    Tables,
+}
+
+/// The state of one attempt.
+struct Attempt<'a> {
+    session: &'a Session,
+    tables: Tables,
+    keys: ChangedKeys,
+    reverted_roots: BTreeSet<Oid>,
+}
+
+impl Reverter<'_> {
+    /// Commits the rows that are no conflicts, or rolls back if the options require it. After an error, the caller rolls back.
+    pub(super) async fn run_transaction(
+        &self,
+        session: &Session,
+        rows: &[ChainIndex],
+        locking: Locking,
+    ) -> SqlResult<Outcome> {
+        let mut outcome = Outcome::default();
+        loop {
+            let tables = self.begin_transaction(session, rows, locking).await?;
+            let mut attempt =
+                Attempt { session, tables, keys: ChangedKeys::default(), reverted_roots: BTreeSet::new() };
+            self.write_rows(&mut attempt, rows, &mut outcome).await?;
+            let mut has_violations = false;
+            let record_violations = async |rows: Vec<ChainIndex>, reason: String| {
+                has_violations = true;
+                for index in rows {
+                    // A merged row's note has its live values, and those of a clean row are the mistake's.
+                    let live = match outcome.notes.get(&index) {
+                        Some(note) => self.values.spool.read_value::<(String, _)>(note.details)?.1,
+                        None => self.values.read_row(index)?[1].take(),
+                    };
+                    let note =
+                        self.build_note(Verdict::Violation, &reason, live.as_ref(), &self.mistake.get_chain(index))?;
+                    outcome.notes.insert(index, note);
+                }
+                Ok(())
+            };
+            attempt.keys.find_violations(session, &attempt.tables, &self.values.spool, record_violations).await?;
+            let is_permitted = self.target == Target::Live && (self.options.skip_conflicts || !outcome.has_conflicts());
+            if !has_violations && (self.options.batched || is_permitted) && !attempt.reverted_roots.is_empty() {
+                self.commit_transaction(&attempt).await?;
+                return Ok(outcome);
+            }
+            session.execute_statements("ROLLBACK").await?;
+            if !has_violations {
+                return Ok(outcome);
+            }
+            // Other rows can depend on those that are now left out.
+            outcome.notes.retain(|_, note| note.verdict != Verdict::Merged);
+        }
+    }
+
+    async fn commit_transaction(&self, Attempt { session, tables, reverted_roots, .. }: &Attempt<'_>) -> SqlResult<()> {
+        let names: Vec<_> = reverted_roots.iter().map(|root| tables[root].listed_name.as_str()).collect();
+        let query = format!("SELECT set_config('{REVERTED_TABLES_SETTING}', $1, true)");
+        session.client.query_typed(&query, &[(&names.join("\n"), Type::TEXT)]).await?;
+        self.has_committed.set(true);
+        // After a failed commit, only the log tells the outcome.
+        session.execute_statements("COMMIT").await.map_err(|error| Error::from(error).into())
+    }
+
+    /// Returns the tables that the rows can be in. Their definitions cannot change until the transaction ends.
+    async fn begin_transaction(&self, session: &Session, rows: &[ChainIndex], locking: Locking) -> SqlResult<Tables> {
+        if self.target == Target::Live {
+            self.mistake.follow_chains(session.flush_wal().await?).await?;
+        }
+        let (mut oids, mut routing_roots) = (BTreeSet::new(), BTreeSet::new());
+        for chain in rows.iter().map(|&index| self.mistake.get_chain(index)) {
+            let root = self.mistake.get_root_table(&chain).oid;
+            oids.extend(
+                [chain.before, chain.after].iter().flatten().map(|version| version.location.table).chain([root]),
+            );
+            oids.extend(chain.live.map(|(location, _)| location.table));
+            // The merged values of a partition key can belong to any partition.
+            let has_moved = chain.has_moved_since
+                || chain.before.is_some_and(|old| old.location.table != chain.last_location.table);
+            routing_roots.extend((self.options.merge && chain.state != ChainState::Clean && has_moved).then_some(root));
+        }
+        let query = "SELECT relid::oid::text FROM unnest($1) root, pg_partition_tree(root)";
+        let partitions: Vec<Oid> =
+            session.query_json(query, &[(&Vec::from_iter(routing_roots), Type::OID_ARRAY)]).await?;
+        let tables = load_tables(session, oids.iter().copied().chain(partitions)).await?;
+        for oid in &oids {
+            self.mistake.tables[oid].require_same_layout(&tables)?;
+        }
+        // A wait ends long before `deadlock_timeout`, so that the reversal gives way instead of the application.
+        let mut statements =
+            format!("BEGIN; SET LOCAL lock_timeout = {}", if locking == Locking::Tables { 300 } else { 50 });
+        for table in tables.values() {
+            if let Some(obstacle) = table.obstacles.first() {
+                return Err(table.build_refusal(obstacle).into());
+            }
+            let check_owners = table.key_checks.iter().flat_map(|check| [check.parent.owner, check.child.owner]);
+            for owner in check_owners.chain([table.owner]) {
+                session.prepare_owner(owner).await?;
+            }
+            let mode = match locking {
+                Locking::Tables => "EXCLUSIVE",
+                Locking::Batch if table.key_checks.iter().any(|check| check.role == KeyRole::DeferrableUnique) => {
+                    "SHARE ROW EXCLUSIVE"
+                }
+                _ => "ROW EXCLUSIVE",
+            };
+            statements += &format!("; LOCK ONLY {} IN {mode} MODE", table.name);
+        }
+        session.execute_statements(&statements).await?;
+        if load_tables(session, tables.keys().copied()).await? == tables {
+            Ok(tables)
+        } else {
+            Err(SqlError::Contention)
+        }
+    }
+
+    /// Repeats the rows that were stale or violated a constraint, until a pass changes nothing.
+    async fn write_rows(&self, attempt: &mut Attempt<'_>, rows: &[ChainIndex], outcome: &mut Outcome) -> SqlResult<()> {
+        let mut pending_rows = rows.to_vec();
+        pending_rows.retain(|index| !outcome.notes.contains_key(index));
+        let mut stale_pass_count = 0;
+        while !pending_rows.is_empty() {
+            let (mut repeated_rows, mut has_written, mut has_stale_rows) = (Vec::new(), false, false);
+            let mut remaining_count = pending_rows.len();
+            for rows in self.values.split_rows(&pending_rows, ROWS_PER_STATEMENT) {
+                if !self.options.batched {
+                    self.report_progress(remaining_count);
+                }
+                remaining_count -= rows.len();
+                let (written_count, stale_rows) = self.write_part(attempt, rows, outcome).await?;
+                has_written |= written_count > 0;
+                let is_violation = |index: &ChainIndex| {
+                    outcome.notes.get(index).is_some_and(|note| note.verdict == Verdict::Violation)
+                };
+                repeated_rows.extend(rows.iter().copied().filter(is_violation));
+                if stale_rows.is_empty() {
+                    continue;
+                }
+                self.refresh_chains(attempt, &stale_rows).await?;
+                for (index, _) in stale_rows {
+                    if stale_pass_count < MAX_STALE_PASSES {
+                        has_stale_rows = true;
+                        repeated_rows.push(index);
+                    } else {
+                        let reason = "written since, too often to read its live values";
+                        outcome.notes.insert(
+                            index,
+                            self.build_note(Verdict::Conflict, reason, None, &self.mistake.get_chain(index))?,
+                        );
+                    }
+                }
+            }
+            if !has_written && !has_stale_rows {
+                break;
+            }
+            stale_pass_count += u32::from(has_stale_rows);
+            pending_rows = repeated_rows;
+        }
+        Ok(())
+    }
+
+    /// Returns the number of reverted rows, and the stale rows.
+    async fn write_part(
+        &self,
+        attempt: &mut Attempt<'_>,
+        rows: &[ChainIndex],
+        outcome: &mut Outcome,
+    ) -> SqlResult<(usize, Vec<(ChainIndex, Chain)>)> {
+        let Attempt { session, tables, keys, reverted_roots } = attempt;
+        for index in rows {
+            outcome.notes.remove(index);
+        }
+        let mut plan = self.plan_writes(session, tables, rows).await?;
+        outcome.notes.extend(plan.conflicts);
+        let results = execute_writes(session, tables, &mut plan.writes).await?;
+        let mut reverted_rows = Vec::new();
+        for (write, result) in plan.writes.iter().zip(results) {
+            let build_note = |verdict, reason: &str| self.build_note(verdict, reason, write.old.as_ref(), &write.chain);
+            match result {
+                WriteResult::Written(table) => keys.add_write(tables, write, table)?,
+                WriteResult::Unchanged => {}
+                WriteResult::Stale => {
+                    plan.stale_rows.push((write.index, write.chain));
+                    continue;
+                }
+                WriteResult::Violation(reason) => {
+                    outcome.notes.insert(write.index, build_note(Verdict::Violation, &reason)?);
+                    continue;
+                }
+            }
+            let is_merged = write.chain.state != ChainState::Clean;
+            if is_merged {
+                outcome.notes.insert(write.index, build_note(Verdict::Merged, "written since")?);
+            }
+            reverted_roots.insert(self.mistake.get_root_table(&write.chain).oid);
+            reverted_rows.push((write.index, is_merged));
+        }
+        keys.spool_keys(&self.values.spool)?;
+        if !reverted_rows.is_empty() {
+            let marker = self.mistake.tracker.borrow().build_marker(reverted_rows.iter().copied());
+            let content = postcard::to_stdvec(&marker).map_err(Error::internal)?;
+            let query = format!("SELECT FROM pg_logical_emit_message(true, '{MARKER_PREFIX}', $1)");
+            session.client.query_typed(&query, &[(&content, Type::BYTEA)]).await?;
+        }
+        Ok((reverted_rows.len(), plan.stale_rows))
+    }
+
+    /// Follows the stale rows to their new versions.
+    async fn refresh_chains(
+        &self,
+        Attempt { session, tables, .. }: &Attempt<'_>,
+        stale_rows: &[(ChainIndex, Chain)],
+    ) -> SqlResult<()> {
+        // A busy row would be stale in every pass. A lock on the wrong row is harmless, so this one step can use the key.
+        let mut keys_by_table = BTreeMap::<Oid, (_, Keys)>::new();
+        for (index, chain) in stale_rows.iter().filter(|_| self.options.merge) {
+            if let Some(table) = chain.live.map(|(location, _)| &tables[&location.table])
+                && let Some(check) = table.key_checks.iter().find(|check| check.role == KeyRole::Primary)
+                && let [_, Some(after)] = self.values.read_row(*index)?
+            {
+                let (_, keys) = keys_by_table.entry(table.oid).or_insert((&check.parent, Keys::new()));
+                keys.push((*index, table.extract_key(check, &after)));
+            }
+        }
+        for (lookup, keys) in keys_by_table.into_values() {
+            filter_keys(session, lookup, keys, |rows| format!("EXISTS (SELECT {rows} FOR NO KEY UPDATE OF t)")).await?;
+        }
+        if self.target == Target::Live {
+            self.mistake.follow_chains(session.flush_wal().await?).await?;
+        }
+        match stale_rows.iter().find(|(index, chain)| self.mistake.get_chain(*index).live == chain.live) {
+            Some((_, chain)) => Err(Error::internal(format!("the table lacks the live version of {chain:?}")).into()),
+            None => Ok(()),
+        }
+    }
+}

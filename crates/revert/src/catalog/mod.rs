@@ -1,0 +1,194 @@
+//! Table definitions, and the check that a row means the same in two states.
+
+use std::collections::BTreeMap;
+
+use branchline_postgres_format::Oid;
+use branchline_types::{Error, Result};
+use serde::Deserialize;
+use tokio_postgres::types::Type;
+
+use crate::NamedValues;
+use crate::session::{Row, Session, SqlError, SqlResult};
+
+const FIRST_NORMAL_OID: Oid = 16_384;
+
+pub type Tables = BTreeMap<Oid, Table>;
+
+#[derive(Clone, Debug, PartialEq, Deserialize)]
+pub struct Table {
+    pub oid: Oid,
+    /// Qualified and quoted.
+    pub name: String,
+    /// As `history` lists it.
+    pub listed_name: String,
+    /// The table itself, unless it is a partition.
+    pub root: Oid,
+    /// The table and the partitioned tables above it.
+    pub lineage: Vec<Oid>,
+    kind: char,
+    pub owner: Oid,
+    pub tablespace: Oid,
+    pub file: Option<u32>,
+    pub toast_file: Option<u32>,
+    /// The stored columns, in the order of the root's, so that all partitions have the same order.
+    pub columns: Vec<Column>,
+    /// The enum labels and composite types on which the columns' text formats depend.
+    type_definitions: Vec<String>,
+    /// For a root: a partition has a `BEFORE INSERT` trigger, whose writes cannot be told from the second half of a move.
+    pub has_insert_trigger: bool,
+    /// Why no reversal can write the table, each with the next step.
+    pub obstacles: Vec<String>,
+    pub key_checks: Vec<KeyCheck>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Deserialize)]
+pub struct Column {
+    number: i16,
+    pub name: String,
+    pub quoted_name: String,
+    /// The OID and the modifier.
+    type_id: (Oid, i32),
+    pub type_name: String,
+    pub is_generated: bool,
+    /// `GENERATED ALWAYS AS IDENTITY`.
+    pub is_identity: bool,
+    pub is_exact_number: bool,
+    is_key: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum KeyRole {
+    /// The table refers to another.
+    Child,
+    Parent,
+    DeferrableUnique,
+    /// Its index enforces it.
+    Primary,
+}
+
+/// A key of the table. For a unique key, `parent` and `child` are the table itself.
+#[derive(Clone, Debug, PartialEq, Deserialize)]
+pub struct KeyCheck {
+    pub name: String,
+    pub role: KeyRole,
+    pub is_match_full: bool,
+    columns: Vec<String>,
+    pub parent: KeyLookup,
+    pub child: KeyLookup,
+}
+
+#[derive(Clone, Debug, PartialEq, Deserialize)]
+pub struct KeyLookup {
+    pub table: String,
+    pub owner: Oid,
+    /// Compares the row `t` with the key in `d.c0`, `d.c1` and so on.
+    pub condition: String,
+}
+
+impl Table {
+    pub fn is_user_table(&self) -> bool {
+        self.oid >= FIRST_NORMAL_OID && matches!(self.kind, 'r' | 'p')
+    }
+
+    pub fn build_refusal(&self, reason: &str) -> Error {
+        Error::refused(format!(
+            "table {0} cannot be compared or reverted exactly: {reason}, or pass --skip-table {0}",
+            self.name
+        ))
+    }
+
+    /// Refuses the table unless its TIDs and its rows' texts mean the same in the state that `tables` describes.
+    pub fn require_same_layout<'a>(&self, tables: &'a Tables) -> Result<&'a Table> {
+        let list_layout = |table: &Table| -> Vec<_> {
+            table.columns.iter().map(|column| (column.number, column.type_id, column.is_generated)).collect()
+        };
+        let has_types_of = |left: &Table, right: &Table| {
+            right.type_definitions.iter().all(|definition| left.type_definitions.contains(definition))
+        };
+        let problem = match tables.get(&self.oid) {
+            None => "it was dropped",
+            Some(other) if other.root != self.root => "it was attached or detached",
+            Some(other) if list_layout(other) != list_layout(self) => "its columns have changed",
+            Some(other) if (other.tablespace, other.file) != (self.tablespace, self.file) => {
+                "it was rewritten or truncated"
+            }
+            // A new enum label changes no existing value.
+            Some(other) if !has_types_of(other, self) && !has_types_of(self, other) => "a column's type has changed",
+            Some(other) => return Ok(other),
+        };
+        Err(self.build_refusal(&format!("{problem}; copy the rows from a restored branch")))
+    }
+
+    pub fn extract_key(&self, check: &KeyCheck, row: &Row) -> Row {
+        let find_value = |name: &String| row[self.columns.iter().position(|column| column.name == *name)?].clone();
+        check.columns.iter().map(find_value).collect()
+    }
+
+    pub fn name_values(&self, row: Row) -> NamedValues {
+        self.columns.iter().map(|column| column.name.clone()).zip(row).collect()
+    }
+
+    pub fn name_primary_key(&self, row: &Row) -> Option<NamedValues> {
+        let values = self.columns.iter().zip(row).filter(|(column, _)| column.is_key);
+        let key: NamedValues = values.map(|(column, value)| (column.name.clone(), value.clone())).collect();
+        (!key.is_empty()).then_some(key)
+    }
+}
+
+/// Omits the tables that do not exist.
+pub async fn load_tables(session: &Session, oids: impl IntoIterator<Item = Oid>) -> SqlResult<Tables> {
+    let oids: Vec<_> = oids.into_iter().collect();
+    let tables: Vec<Table> = session.query_json(include_str!("tables.sql"), &[(&oids, Type::OID_ARRAY)]).await?;
+    Ok(tables.into_iter().map(|table| (table.oid, table)).collect())
+}
+
+/// Loads each table that has one of `file_numbers` as its own or its TOAST file, with its whole partition tree.
+pub async fn load_tables_of_files(session: &Session, file_numbers: &[u32]) -> SqlResult<Tables> {
+    let query = "WITH tables AS (SELECT oid, coalesce(pg_partition_root(oid)::oid, oid) AS root, reltoastrelid \
+            FROM pg_class WHERE relkind IN ('r', 'p', 'm') AND relpersistence <> 't') \
+        SELECT oid::text FROM tables WHERE root IN (SELECT root FROM tables \
+            WHERE pg_relation_filenode(oid) = ANY ($1) OR pg_relation_filenode(reltoastrelid) = ANY ($1))";
+    load_tables(session, session.query_json(query, &[(&file_numbers, Type::OID_ARRAY)]).await?).await
+}
+
+/// A table whose changes are not in the WAL.
+#[derive(Deserialize)]
+pub struct UnloggedTable {
+    pub name: String,
+    pub lineage: Vec<Oid>,
+    /// `history` lists a partition under its root's name.
+    pub listed_name: String,
+}
+
+pub async fn list_unlogged_tables(session: &Session) -> SqlResult<Vec<UnloggedTable>> {
+    let query = "SELECT json_build_object('name', c.oid::regclass::text, 'listed_name', nspname || '.' || r.relname, \
+            'lineage', ARRAY[c.oid, r.oid]::int8[])::text \
+        FROM pg_class c JOIN pg_class r ON r.oid = coalesce(pg_partition_root(c.oid)::oid, c.oid) \
+            JOIN pg_namespace n ON n.oid = r.relnamespace \
+        WHERE c.relkind = 'f' OR c.relkind = 'r' AND (c.relpersistence = 'u' \
+            OR c.relam NOT IN (SELECT oid FROM pg_am WHERE amhandler = 'heap_tableam_handler'::regproc)) ORDER BY c.oid";
+    session.query_json(query, &[]).await
+}
+
+/// Splits a qualified name that is quoted as in SQL.
+pub async fn parse_name(session: &Session, name: &str) -> SqlResult<Vec<String>> {
+    match session.query_json("SELECT to_json(parse_ident($1))::text", &[(&name, Type::TEXT)]).await {
+        Err(SqlError::Violation(message)) => Err(Error::invalid_input(message).into()),
+        result => Ok(result?.remove(0)),
+    }
+}
+
+/// The schema defaults to `public`.
+pub async fn find_table(session: &Session, name_parts: &[String]) -> SqlResult<Oid> {
+    let (schema, name) = match name_parts {
+        [name] => ("public", name),
+        [schema, name] => (schema.as_str(), name),
+        _ => return Err(Error::invalid_input(format!("{:?} is not SCHEMA.TABLE", name_parts.join("."))).into()),
+    };
+    let query = "SELECT c.oid::text FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace \
+        WHERE nspname = $1::name AND relname = $2::name";
+    let oid = session.query_json(query, &[(&schema, Type::TEXT), (name, Type::TEXT)]).await?.pop();
+    let database = &session.database_name;
+    Ok(oid.ok_or_else(|| Error::invalid_input(format!("{database} had no table {schema}.{name} at the last commit")))?)
+}

@@ -1,0 +1,357 @@
+//! Follows each row that the mistake wrote through the WAL. It performs no I/O.
+//!
+//! The mistake's writes are known to commit, so they apply at once. Other writes apply at their commit record. That keeps
+//! each row's order, because a writer waits for the commit of the previous one.
+
+#[cfg(test)]
+mod tests;
+
+use branchline_postgres_format::{Event, Oid, Record, ResourceManager, Xid, widen_xid};
+use branchline_types::{Error, RelationId, Result};
+use foldhash::{HashMap, HashSet};
+use serde::{Deserialize, Serialize};
+
+use crate::heap_records::{HeapChange, Tid, visit_heap_changes};
+use crate::marker::{MARKER_PREFIX, MarkedRow, Marker};
+use crate::wal::{Commit, decode_completion};
+
+/// Bounds the agent's memory.
+const MAX_TRACKED_VERSIONS: usize = 20_000_000;
+
+pub type ChainIndex = u32;
+/// `2 * n` is the state just before the mistake's commit with index `n`, and `2 * n + 1` is the state just after it.
+pub type StateIndex = u32;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Location {
+    pub table: Oid,
+    pub tid: Tid,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub enum FileRole {
+    /// `root` is the table itself, unless it is a partition.
+    Table {
+        table: Oid,
+        root: Oid,
+    },
+    Toast,
+}
+
+/// It is visible in `last_state`. From `first_state` to there, no other version is visible at its location.
+#[derive(Clone, Copy, Debug)]
+pub struct Version {
+    pub location: Location,
+    pub first_state: StateIndex,
+    pub last_state: StateIndex,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ChainState {
+    Clean,
+    WrittenSince,
+    /// Another transaction wrote the row between two of the mistake.
+    Interleaved,
+    /// The reversal of an overlapping set of transactions has written it.
+    PartlyReverted,
+    Reverted {
+        is_own_job: bool,
+        is_merged: bool,
+    },
+    /// Its reversal was itself reverted.
+    Reapplied,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct Chain {
+    pub before: Option<Version>,
+    pub after: Option<Version>,
+    /// The last committed version, and its `xmin`.
+    pub live: Option<(Location, Xid)>,
+    pub state: ChainState,
+    /// The last other transaction that wrote it, or zero.
+    pub later_xid: u64,
+    /// Another transaction has moved it to another partition.
+    pub has_moved_since: bool,
+    /// Orders the mistake's last writes of the rows.
+    pub write_number: u64,
+    /// The version that the mistake's last write created, or else deleted.
+    pub last_location: Location,
+    first_commit: u32,
+    last_commit: u32,
+}
+
+impl Chain {
+    /// It is false for a row that the mistake both inserted and deleted.
+    pub fn has_net_change(&self) -> bool {
+        self.before.is_some() || self.after.is_some()
+    }
+}
+
+#[derive(Clone, Copy)]
+struct Write {
+    number: u64,
+    xid: Xid,
+    old: Option<Location>,
+    new: Option<Location>,
+}
+
+#[derive(Default)]
+pub struct ChainTracker {
+    pub chains: Vec<Chain>,
+    /// The partitioned tables in which the mistake has moved a row.
+    pub moved_roots: HashSet<Oid>,
+    /// `None` for a diff, in which another transaction's write ends a chain.
+    reverting_job: Option<String>,
+    files: HashMap<RelationId, FileRole>,
+    commit_xids: Vec<u64>,
+    /// The commit index of each transaction and subtransaction of the mistake, until its commit record.
+    open_xids: HashMap<Xid, u32>,
+    committed_count: u32,
+    recent_xid: u64,
+    write_count: u64,
+    live_chains: HashMap<Location, ChainIndex>,
+    /// `first_state` of the versions that other transactions have created between the mistake's commits.
+    creation_states: HashMap<Location, StateIndex>,
+    pending_writes: HashMap<Xid, Vec<Write>>,
+    /// Includes each uncommitted successor of a live version.
+    pending_locations: HashSet<Location>,
+    pending_markers: HashMap<Xid, Vec<Marker>>,
+    /// The source and the root table of each move that awaits its insertion.
+    pending_moves: HashMap<Xid, (Location, Oid)>,
+    /// Chains by the XID and location of the mistake's last write. It is built for the first marker.
+    chains_by_last_write: Option<HashMap<(u64, Location), ChainIndex>>,
+    reversal_xids: HashSet<u64>,
+}
+
+impl ChainTracker {
+    pub fn new(commits: &[Commit], files: HashMap<RelationId, FileRole>, reverting_job: Option<String>) -> Self {
+        let mut open_xids = HashMap::default();
+        for (commit, index) in commits.iter().zip(0..) {
+            open_xids.extend(commit.subtransactions.iter().chain([&(commit.xid as Xid)]).map(|&xid| (xid, index)));
+        }
+        let commit_xids = commits.iter().map(|commit| commit.xid).collect();
+        Self { reverting_job, files, commit_xids, open_xids, recent_xid: commits[0].xid, ..Self::default() }
+    }
+
+    pub fn add_record(&mut self, record: &Record) -> Result<()> {
+        let xid = record.header.xid;
+        if let Some(completion) = decode_completion(record)? {
+            return self.end_transaction(completion.xid, completion.subtransactions.iter(), completion.is_commit);
+        }
+        if record.header.resource_manager == ResourceManager::LOGICAL_MESSAGE
+            && let Event::LogicalMessage { is_transactional: true, prefix, content, .. } = record.decode_event()?
+            && prefix == MARKER_PREFIX.as_bytes()
+            && let Ok(marker) = postcard::from_bytes(content)
+        {
+            self.add_marker(xid, marker);
+        }
+        visit_heap_changes(record, |file, change| self.add_change(xid, file, change))
+    }
+
+    pub fn build_marker(&self, rows: impl Iterator<Item = (ChainIndex, bool)>) -> Marker {
+        let (mut first_commit, mut last_commit) = (usize::MAX, 0);
+        let mark_row = |(index, is_merged)| {
+            let chain = &self.chains[index as usize];
+            let (first, last) = (chain.first_commit as usize, chain.last_commit as usize);
+            (first_commit, last_commit) = (first_commit.min(first), last_commit.max(last));
+            let (first_xid, last_xid) = (self.commit_xids[first], self.commit_xids[last]);
+            MarkedRow { first_xid, last_xid, last_location: chain.last_location, is_merged }
+        };
+        let rows = rows.map(mark_row).collect();
+        let xids = self.commit_xids.get(first_commit..=last_commit).unwrap_or_default().to_vec();
+        Marker { job: self.reverting_job.clone().unwrap_or_default(), xids, rows }
+    }
+
+    fn add_marker(&mut self, xid: Xid, marker: Marker) {
+        if self.reverting_job.is_some() {
+            self.pending_markers.entry(xid).or_default().push(marker);
+        }
+    }
+
+    fn add_change(&mut self, xid: Xid, file: RelationId, change: HeapChange) -> Result<()> {
+        let role = self.files.get(&file).copied();
+        if matches!(role, Some(FileRole::Toast)) {
+            return Ok(());
+        }
+        if let Some((source, source_root)) = self.pending_moves.remove(&xid) {
+            if let (Some(FileRole::Table { table, root }), HeapChange::Insert(tid)) = (role, change)
+                && root == source_root
+            {
+                return self.add_write(xid, Some(source), Some(Location { table, tid }));
+            }
+            self.add_write(xid, Some(source), None)?;
+        }
+        let Some(FileRole::Table { table, root }) = role else { return Ok(()) };
+        let locate = |tid| Some(Location { table, tid });
+        let is_mistake = self.open_xids.contains_key(&xid);
+        match change {
+            HeapChange::Insert(new) => self.add_write(xid, None, locate(new)),
+            HeapChange::Update { old, new } => self.add_write(xid, locate(old), locate(new)),
+            HeapChange::AbortInsert(_) if !is_mistake => Ok(()),
+            HeapChange::Delete(old) | HeapChange::AbortInsert(old) => self.add_write(xid, locate(old), None),
+            HeapChange::MoveOut(tid) => {
+                self.moved_roots.extend(is_mistake.then_some(root));
+                self.pending_moves.insert(xid, (Location { table, tid }, root));
+                Ok(())
+            }
+        }
+    }
+
+    fn add_write(&mut self, xid: Xid, old: Option<Location>, new: Option<Location>) -> Result<()> {
+        if self.chains.len() + self.creation_states.len() >= MAX_TRACKED_VERSIONS {
+            return Err(Error::refused(format!(
+                "the command would track over {MAX_TRACKED_VERSIONS} rows; select fewer transactions or tables"
+            )));
+        }
+        self.write_count += 1;
+        let write = Write { number: self.write_count, xid, old, new };
+        if let Some(&commit) = self.open_xids.get(&xid) {
+            return self.apply_mistake(commit, write);
+        }
+        let can_precede_mistake = self.commit_xids.len() > 1 && !self.open_xids.is_empty();
+        if can_precede_mistake
+            || old.is_some_and(|old| self.live_chains.contains_key(&old) || self.pending_locations.contains(&old))
+        {
+            self.pending_locations.extend(new);
+            self.pending_writes.entry(xid).or_default().push(write);
+        }
+        Ok(())
+    }
+
+    fn apply_mistake(&mut self, commit: u32, write: Write) -> Result<()> {
+        let last_location = write.new.or(write.old).expect("a write has a version");
+        let index = write.old.and_then(|old| self.live_chains.remove(&old)).unwrap_or_else(|| {
+            let before = write.old.map(|location| {
+                let first_state = self.creation_states.remove(&location).unwrap_or(0);
+                Version { location, first_state, last_state: 2 * commit }
+            });
+            self.chains.push(Chain {
+                before,
+                after: None,
+                live: None,
+                state: ChainState::Clean,
+                later_xid: 0,
+                has_moved_since: false,
+                write_number: 0,
+                last_location,
+                first_commit: commit,
+                last_commit: commit,
+            });
+            self.chains.len() as ChainIndex - 1
+        });
+        let chain = &mut self.chains[index as usize];
+        let last_state = 2 * self.commit_xids.len() as StateIndex - 1;
+        chain.after = write.new.map(|location| Version { location, first_state: 2 * commit + 1, last_state });
+        (chain.last_commit, chain.last_location, chain.write_number) = (commit, last_location, write.number);
+        if chain.state == ChainState::WrittenSince {
+            chain.state = ChainState::Interleaved;
+        }
+        self.chains_by_last_write = None;
+        self.set_live_version(index, write)
+    }
+
+    fn set_live_version(&mut self, index: ChainIndex, write: Write) -> Result<()> {
+        self.chains[index as usize].live = write.new.map(|location| (location, write.xid));
+        match write.new.filter(|&location| self.live_chains.insert(location, index).is_some()) {
+            Some(location) => Err(Error::internal(format!("XID {} has overwritten the live {location:?}", write.xid))),
+            None => Ok(()),
+        }
+    }
+
+    fn end_transaction(&mut self, xid: Xid, subtransactions: impl Iterator<Item = Xid>, is_commit: bool) -> Result<()> {
+        self.recent_xid = widen_xid(xid, self.recent_xid);
+        let is_mistake = self.open_xids.contains_key(&xid);
+        self.committed_count += u32::from(is_mistake);
+        let (mut writes, mut markers) = (Vec::new(), Vec::new());
+        for xid in subtransactions.chain([xid]) {
+            if let Some((source, _)) = self.pending_moves.remove(&xid) {
+                self.add_write(xid, Some(source), None)?;
+            }
+            self.open_xids.remove(&xid);
+            writes.extend(self.pending_writes.remove(&xid).unwrap_or_default());
+            markers.extend(self.pending_markers.remove(&xid).unwrap_or_default());
+        }
+        for location in writes.iter().filter_map(|write| write.new) {
+            self.pending_locations.remove(&location);
+        }
+        // A reversal that is part of the mistake counts like any other write of it.
+        if !is_commit || is_mistake {
+            return Ok(());
+        }
+        let mut is_reversal = false;
+        for marker in &markers {
+            is_reversal |= self.apply_marker(marker);
+        }
+        writes.sort_unstable_by_key(|write| write.number);
+        writes.into_iter().try_for_each(|write| self.apply_other_write(write, is_reversal))
+    }
+
+    fn apply_other_write(&mut self, write: Write, is_reversal: bool) -> Result<()> {
+        if let Some(index) = write.old.and_then(|old| self.live_chains.remove(&old)) {
+            let chain = self.record_later_write(index);
+            chain.has_moved_since |= write.old.zip(write.new).is_some_and(|(old, new)| old.table != new.table);
+            if is_reversal {
+                chain.state = ChainState::PartlyReverted;
+            } else if chain.state == ChainState::Clean {
+                chain.state = ChainState::WrittenSince;
+            }
+            if self.reverting_job.is_some() {
+                return self.set_live_version(index, write);
+            }
+        }
+        if self.committed_count > 0 && !self.open_xids.is_empty() {
+            write.old.and_then(|old| self.creation_states.remove(&old));
+            self.creation_states.extend(write.new.map(|new| (new, 2 * self.committed_count)));
+        }
+        Ok(())
+    }
+
+    fn record_later_write(&mut self, index: ChainIndex) -> &mut Chain {
+        let chain = &mut self.chains[index as usize];
+        chain.later_xid = self.recent_xid;
+        if let Some(after) = &mut chain.after {
+            after.last_state = after.last_state.min((2 * self.committed_count).saturating_sub(1));
+        }
+        chain
+    }
+
+    /// Tells whether the marker's transaction reverts a part of the mistake.
+    fn apply_marker(&mut self, marker: &Marker) -> bool {
+        let marked_xids: HashSet<_> = marker.xids.iter().copied().collect();
+        if self.reversal_xids.extract_if(|xid| marked_xids.contains(xid)).count() > 0 {
+            for chain in self.chains.iter_mut() {
+                if matches!(chain.state, ChainState::Reverted { .. }) && marked_xids.contains(&chain.later_xid) {
+                    (chain.state, chain.later_xid) = (ChainState::Reapplied, self.recent_xid);
+                }
+            }
+        }
+        if !self.commit_xids.iter().any(|xid| marked_xids.contains(xid)) {
+            return false;
+        }
+        self.reversal_xids.insert(self.recent_xid);
+        let chains_by_last_write = self.chains_by_last_write.take().unwrap_or_else(|| {
+            let get_key = |chain: &Chain| (self.commit_xids[chain.last_commit as usize], chain.last_location);
+            self.chains.iter().map(get_key).zip(0..).collect()
+        });
+        let is_own_job = self.reverting_job.as_ref() == Some(&marker.job);
+        for row in &marker.rows {
+            let Some(&index) = chains_by_last_write.get(&(row.last_xid, row.last_location)) else { continue };
+            let is_whole = self.commit_xids[self.chains[index as usize].first_commit as usize] == row.first_xid;
+            let chain = self.record_later_write(index);
+            if !is_whole {
+                chain.state = ChainState::PartlyReverted;
+                continue;
+            }
+            chain.state = ChainState::Reverted { is_own_job, is_merged: row.is_merged };
+            if let Some((location, _)) = chain.live.take() {
+                self.live_chains.remove(&location);
+                // The version stays if the reversal had no value to change.
+                self.creation_states
+                    .extend((!self.open_xids.is_empty()).then_some((location, 2 * self.committed_count)));
+            }
+        }
+        self.chains_by_last_write = Some(chains_by_last_write);
+        true
+    }
+}

@@ -1,0 +1,187 @@
+//! The steps that `diff` and `revert` share: from XIDs to the chains of the selected tables.
+
+use std::cell::RefCell;
+use std::collections::BTreeSet;
+
+use branchline_jobs::{JobContext, Snapshot};
+use branchline_postgres_format::{GLOBAL_TABLESPACE, Oid, Record};
+use branchline_types::{Error, Lsn, RelationId, Result};
+use foldhash::{HashMap, HashSet};
+
+use crate::catalog::{self, Table, Tables};
+use crate::chains::{Chain, ChainIndex, ChainTracker, FileRole, StateIndex};
+use crate::session::{Row, Session};
+use crate::wal::{Commit, WalReader, find_commits};
+use crate::{RowReport, RowStatus, TransactionSet};
+
+const PROGRESS_INTERVAL_BYTES: u64 = 16 << 20;
+
+pub enum Purpose<'a> {
+    Diff { table: Option<&'a str> },
+    Revert { skipped_tables: &'a [String] },
+}
+
+pub struct Mistake<'a> {
+    pub context: &'a JobContext,
+    pub database: Oid,
+    /// A session in the state after the last commit.
+    pub session: Session,
+    /// The selected tables in that state.
+    pub tables: Tables,
+    pub warnings: Vec<String>,
+    pub tracker: RefCell<ChainTracker>,
+    /// The first and the last state, which nearly every job reads.
+    pub snapshots: HashMap<StateIndex, Snapshot<'a>>,
+    commits: Vec<Commit>,
+    reader: tokio::sync::Mutex<WalReader>,
+}
+
+fn get_state_lsn(commits: &[Commit], state: StateIndex) -> Lsn {
+    let commit = &commits[state as usize / 2];
+    if state.is_multiple_of(2) { commit.record_start_lsn } else { commit.record_end_lsn }
+}
+
+fn find_database(files: &HashSet<RelationId>) -> Result<Oid> {
+    let databases: BTreeSet<_> = files.iter().map(|file| file.database).filter(|&database| database != 0).collect();
+    match Vec::from_iter(databases)[..] {
+        [database] => Ok(database),
+        [] => Err(Error::refused("the transactions have changed no row of a logged table")),
+        _ => Err(Error::refused("the transactions belong to several PostgreSQL databases; run one command for each")),
+    }
+}
+
+fn list_files(table: &Table, database: Oid) -> impl Iterator<Item = (RelationId, FileRole)> {
+    let database = if table.tablespace == GLOBAL_TABLESPACE { 0 } else { database };
+    [(table.file, FileRole::Table { table: table.oid, root: table.root }), (table.toast_file, FileRole::Toast)]
+        .into_iter()
+        .filter_map(move |(number, role)| {
+            Some((RelationId { tablespace: table.tablespace, database, number: number? }, role))
+        })
+}
+
+impl<'a> Mistake<'a> {
+    /// Follows the chains up to the last commit, and refuses the changes that have no exact reversal.
+    pub async fn load(context: &'a JobContext, transactions: &TransactionSet, purpose: Purpose<'_>) -> Result<Self> {
+        context.report_progress("finding the commits".into());
+        let (commits, files) = find_commits(&context.host.log, transactions).await?;
+        let database = find_database(&files)?;
+        let last_state = 2 * commits.len() as StateIndex - 1;
+        let open_snapshot = |state| (state, context.open_snapshot(get_state_lsn(&commits, state)));
+        let snapshots: HashMap<_, _> = [last_state, 0].into_iter().map(open_snapshot).collect();
+        let session = Session::open(async |name| snapshots[&last_state].open_session(name).await, database).await?;
+
+        let (names, is_inclusion) = match purpose {
+            Purpose::Diff { table } => (Vec::from_iter(table), table.is_some()),
+            Purpose::Revert { skipped_tables } => (skipped_tables.iter().map(String::as_str).collect(), false),
+        };
+        let mut named_tables = Vec::new();
+        for name in names {
+            named_tables.push(catalog::find_table(&session, &catalog::parse_name(&session, name).await?).await?);
+        }
+        let is_selected = |lineage: &[Oid]| lineage.iter().any(|oid| named_tables.contains(oid)) == is_inclusion;
+
+        let file_numbers: Vec<_> = files.iter().map(|file| file.number).collect();
+        let tables = catalog::load_tables_of_files(&session, &file_numbers).await?;
+        if let Some(partition) =
+            named_tables.iter().filter_map(|oid| tables.get(oid)).find(|table| table.oid != table.root)
+        {
+            let root = &tables[&partition.root];
+            return Err(Error::invalid_input(format!("{} is a partition; name {} instead", partition.name, root.name)));
+        }
+        let known_files: HashMap<_, _> = tables.values().flat_map(|table| list_files(table, database)).collect();
+        if let Some(file) = files.iter().find(|file| !known_files.contains_key(file)) {
+            return Err(Error::refused(format!(
+                "the table with relfilenode {} was dropped or rewritten before the last commit; use `branchline restore`",
+                file.number
+            )));
+        }
+        let tables: Tables = tables.into_iter().filter(|(_, table)| is_selected(&table.lineage)).collect();
+
+        let mut unlogged_tables = catalog::list_unlogged_tables(&session).await?;
+        unlogged_tables.retain(|table| is_selected(&table.lineage));
+        if let Some(table) =
+            unlogged_tables.iter().find(|table| transactions.listed_tables.contains(&table.listed_name))
+        {
+            return Err(Error::refused(format!(
+                "the WAL has no rows of the unlogged table {0}; pass --skip-table {0}",
+                table.name
+            )));
+        }
+        let unlogged_names: Vec<_> = unlogged_tables.iter().take(10).map(|table| table.name.as_str()).collect();
+        let warnings = Vec::from_iter((!unlogged_names.is_empty()).then(|| {
+            format!("Any changes of unlogged or foreign tables are left out, such as: {}.", unlogged_names.join(", "))
+        }));
+
+        let roles = tables.values().flat_map(|table| list_files(table, database)).collect();
+        let reverting_job = matches!(purpose, Purpose::Revert { .. }).then(|| context.id.clone());
+        let tracker = ChainTracker::new(&commits, roles, reverting_job).into();
+        let reader = WalReader::new(&context.host.log, transactions)?.into();
+        let mistake = Self { context, database, session, tables, warnings, tracker, snapshots, commits, reader };
+        mistake.follow_chains(transactions.end_lsn).await?;
+        mistake.refuse_inexact_changes()?;
+        Ok(mistake)
+    }
+
+    fn refuse_inexact_changes(&self) -> Result<()> {
+        let tracker = self.tracker.borrow();
+        let changed_chains = tracker.chains.iter().filter(|chain| chain.has_net_change());
+        let changed_tables: HashSet<_> = changed_chains.map(|chain| chain.last_location.table).collect();
+        let catalogs =
+            self.tables.values().filter(|table| !table.is_user_table() && changed_tables.contains(&table.oid));
+        let flags: Vec<_> = catalogs.map(|table| format!("--skip-table {}", table.name)).collect();
+        if !flags.is_empty() {
+            return Err(Error::refused(format!(
+                "the transactions have changed catalogs, large objects or materialized views, which cannot be reverted; \
+                 use `branchline restore`, or revert only the other rows with {}",
+                flags.join(" ")
+            )));
+        }
+        match tracker.moved_roots.iter().map(|root| &self.tables[root]).find(|root| root.has_insert_trigger) {
+            Some(root) => Err(root.build_refusal(
+                "rows moved between partitions beside a BEFORE INSERT trigger; copy the rows from a restored branch",
+            )),
+            None => Ok(()),
+        }
+    }
+
+    pub async fn follow_chains(&self, end_lsn: Lsn) -> Result<()> {
+        let visit_record = |record: &Record| {
+            if record.start_lsn.0 / PROGRESS_INTERVAL_BYTES != record.end_lsn.0 / PROGRESS_INTERVAL_BYTES {
+                let remaining_megabytes = end_lsn.0.saturating_sub(record.end_lsn.0) >> 20;
+                self.context.report_progress(format!("reading the WAL, {remaining_megabytes} MB left"));
+            }
+            self.tracker.borrow_mut().add_record(record)
+        };
+        self.reader.lock().await.read_records(end_lsn, visit_record).await
+    }
+
+    pub fn get_state_lsn(&self, state: StateIndex) -> Lsn {
+        get_state_lsn(&self.commits, state)
+    }
+
+    pub fn get_chain(&self, index: ChainIndex) -> Chain {
+        self.tracker.borrow().chains[index as usize]
+    }
+
+    pub fn list_changed_rows(&self) -> Vec<ChainIndex> {
+        let tracker = self.tracker.borrow();
+        tracker.chains.iter().zip(0..).filter(|(chain, _)| chain.has_net_change()).map(|(_, index)| index).collect()
+    }
+
+    pub fn get_root_table(&self, chain: &Chain) -> &Table {
+        &self.tables[&self.tables[&chain.last_location.table].root]
+    }
+
+    pub fn describe_row(&self, chain: &Chain, status: RowStatus, [before, after]: [Option<Row>; 2]) -> RowReport {
+        let table = &self.tables[&chain.last_location.table];
+        RowReport {
+            database: self.session.database_name.clone(),
+            table: self.get_root_table(chain).name.clone(),
+            status,
+            key: before.as_ref().or(after.as_ref()).and_then(|row| table.name_primary_key(row)),
+            before: before.map(|row| table.name_values(row)),
+            after: after.map(|row| table.name_values(row)),
+            later_state: None,
+        }
+    }
+}

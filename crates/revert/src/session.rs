@@ -1,0 +1,172 @@
+//! SQL sessions. Values travel in their types' text formats, under settings that make those exact.
+
+use std::cell::RefCell;
+
+use branchline_postgres_format::Oid;
+use branchline_types::{Error, Lsn, Result};
+use foldhash::HashSet;
+use serde::de::DeserializeOwned;
+use tokio_postgres::Client;
+use tokio_postgres::types::{ToSql, Type};
+
+/// A row's values, in the order of its table's `columns`.
+pub type Row = Vec<Option<String>>;
+
+const SETTINGS: &str = "SET search_path = pg_catalog, pg_temp; SET client_encoding = UTF8; SET datestyle = ISO, MDY; \
+    SET intervalstyle = postgres; SET timezone = UTC; SET extra_float_digits = 3; SET lc_monetary = 'C'; \
+    SET xmloption = content; SET array_nulls = on; SET bytea_output = hex; SET standard_conforming_strings = on; \
+    SET row_security = off; SET session_replication_role = replica; SET work_mem = '64MB'; \
+    SET enable_seqscan = on; SET enable_hashjoin = on; SET enable_mergejoin = on; SET enable_nestloop = on; \
+    SET enable_tidscan = on; SET application_name = 'branchline revert'; SET client_connection_check_interval = '1s'";
+/// Makes a statement fetch each row by its TID, in the order of the input.
+pub const TID_PLAN: &str = "SET enable_seqscan = off; SET enable_hashjoin = off; SET enable_mergejoin = off";
+
+#[derive(Debug)]
+pub enum SqlError {
+    /// A row's values violate a constraint or their type.
+    Violation(String),
+    /// The statement did not get a lock in time.
+    Contention,
+    Other(Error),
+}
+
+impl From<tokio_postgres::Error> for SqlError {
+    fn from(error: tokio_postgres::Error) -> Self {
+        let Some(error) = error.as_db_error() else {
+            return Self::Other(Error::unavailable(format!("the connection to PostgreSQL failed: {error}")));
+        };
+        let (code, message) = (error.code().code(), error.message());
+        match (code, &code[..2]) {
+            ("55P03" | "40P01" | "40001", _) => Self::Contention,
+            (_, "22" | "23") => Self::Violation(message.to_owned()),
+            (_, "08" | "40" | "53" | "57" | "58" | "BL") => Self::Other(Error::unavailable(message)),
+            _ => Self::Other(Error::refused(format!("PostgreSQL refused a statement with SQLSTATE {code}: {error}"))),
+        }
+    }
+}
+
+impl From<Error> for SqlError {
+    fn from(error: Error) -> Self {
+        Self::Other(error)
+    }
+}
+
+impl From<SqlError> for Error {
+    fn from(error: SqlError) -> Self {
+        match error {
+            SqlError::Violation(message) => Error::refused(message),
+            SqlError::Contention => Error::unavailable("a statement did not get its lock in time"),
+            SqlError::Other(error) => error,
+        }
+    }
+}
+
+pub type SqlResult<T> = Result<T, SqlError>;
+
+pub struct Session {
+    pub client: Client,
+    pub database_name: String,
+    prepared_owners: RefCell<HashSet<Oid>>,
+}
+
+impl Session {
+    /// A database can be renamed, so it is found by its OID.
+    pub async fn open(connect: impl AsyncFn(Option<&str>) -> Result<Client>, database: Oid) -> SqlResult<Self> {
+        let query = "SELECT convert_to(datname, 'SQL_ASCII'), pg_encoding_max_length(encoding) = 1 \
+            OR encoding = pg_char_to_encoding('UTF8') FROM pg_database WHERE oid = $1";
+        let row = connect(None).await?.query_typed_opt(query, &[(&database, Type::OID)]).await?;
+        let row = row.ok_or_else(|| {
+            Error::refused(format!("the PostgreSQL database with OID {database} was dropped; use `branchline restore`"))
+        })?;
+        let database_name = String::from_utf8_lossy(row.get(0)).into_owned();
+        if !row.get::<_, bool>(1) {
+            let problem = format!("the encoding of database {database_name} has no exact conversion to UTF-8");
+            return Err(Error::refused(format!("{problem}; copy the rows from a restored branch")).into());
+        }
+        let client = connect(Some(&database_name)).await?;
+        client.batch_execute(SETTINGS).await?;
+        Ok(Self { client, database_name, prepared_owners: RefCell::default() })
+    }
+
+    pub async fn execute_statements(&self, statements: &str) -> SqlResult<()> {
+        Ok(self.client.batch_execute(statements).await?)
+    }
+
+    pub async fn restore_settings(&self) -> SqlResult<()> {
+        self.execute_statements(SETTINGS).await
+    }
+
+    /// Each row of `query` is one JSON text.
+    pub async fn query_json<T: DeserializeOwned>(
+        &self,
+        query: &str,
+        parameters: &[(&(dyn ToSql + Sync), Type)],
+    ) -> SqlResult<Vec<T>> {
+        let rows = self.client.query_typed(query, parameters).await?;
+        rows.iter().map(|row| Ok(serde_json::from_str(row.get(0)).map_err(Error::internal)?)).collect()
+    }
+
+    /// Returns a committed record boundary that follows the commit record of every visible transaction.
+    pub async fn flush_wal(&self) -> SqlResult<Lsn> {
+        let query = "SELECT (pg_logical_emit_message(false, 'branchline.flush', '', true) - '0/0')::text";
+        Ok(Lsn(self.query_json(query, &[]).await?[0]))
+    }
+
+    /// Enables [`Self::query_as_owner`]. It must run outside a transaction, so that a reversal changes no catalog.
+    pub async fn prepare_owner(&self, owner: Oid) -> SqlResult<()> {
+        if !self.prepared_owners.borrow_mut().insert(owner) {
+            return Ok(());
+        }
+        let role = self.client.query_typed_one("SELECT $1::regrole::text", &[(&owner, Type::OID)]).await?;
+        let statements = format!(
+            "CREATE FUNCTION pg_temp.run_as_{owner}(text, text[]) RETURNS SETOF text[] LANGUAGE plpgsql SECURITY DEFINER \
+            AS 'BEGIN RETURN QUERY EXECUTE $1 USING $2; END'; ALTER FUNCTION pg_temp.run_as_{owner} OWNER TO {}",
+            role.get::<_, &str>(0)
+        );
+        self.execute_statements(&statements).await
+    }
+
+    /// Runs a statement that can call users' functions, such as casts and checks. `$1` is `values`, and each row is a `text[]`.
+    ///
+    /// Unlike `SET ROLE`, a `SECURITY DEFINER` function cannot be left by such code. That code can still alter the function,
+    /// change settings and declare cursors, so those are verified or reset.
+    pub async fn query_as_owner(&self, owner: Oid, statement: &str, values: &[Option<&str>]) -> SqlResult<Vec<Row>> {
+        let query = format!(
+            "SELECT pg_temp.run_as_{owner}($1, $2) FROM pg_proc \
+            WHERE oid = 'pg_temp.run_as_{owner}(text, text[])'::regprocedure AND prosecdef AND proowner = {owner}"
+        );
+        let rows = self.client.query_typed(&query, &[(&statement, Type::TEXT), (&values, Type::TEXT_ARRAY)]).await?;
+        self.execute_statements(&format!("{SETTINGS}; CLOSE ALL")).await?;
+        rows.iter().map(|row| Ok(row.try_get(0)?)).collect()
+    }
+}
+
+/// Returns an expression for a value's text format. A cast to `text` can differ from it.
+pub fn format_output(value: &str) -> String {
+    format!("CASE WHEN num_nulls({value}) = 0 THEN concat({value}) COLLATE \"C\" END")
+}
+
+/// Rows for a statement of [`Session::query_as_owner`].
+pub struct InputRows<'a> {
+    /// The `FROM` item `d (c0, c1, ..., position)`. Positions start at 1.
+    pub source: String,
+    pub values: Vec<Option<&'a str>>,
+}
+
+impl<'a> InputRows<'a> {
+    pub fn new(row_count: usize, column_count: usize, get_value: impl Fn(usize, usize) -> Option<&'a str>) -> Self {
+        let (mut functions, mut names, mut values) = (String::new(), String::new(), Vec::new());
+        for column in 0..column_count {
+            functions += &format!("unnest($1[{}:{}]), ", values.len() + 1, values.len() + row_count);
+            names += &format!("c{column}, ");
+            values.extend((0..row_count).map(|row| get_value(row, column)));
+        }
+        Self { source: format!("ROWS FROM ({functions}generate_series(1, {row_count})) d ({names}position)"), values }
+    }
+}
+
+/// Returns the index of the input row, for a result row that starts with `d.position`.
+pub fn parse_position(row: &Row) -> Result<usize> {
+    let position = row.first().and_then(|value| value.as_ref()?.parse::<usize>().ok()?.checked_sub(1));
+    position.ok_or_else(|| Error::internal("a result row has no position"))
+}

@@ -1,0 +1,249 @@
+"""`diff` and `revert`: their results, refusals and permissions, and jobs that are interrupted."""
+
+from reproductions.harness import (
+    REFUSED_EXIT_CODE,
+    assert_equal,
+    assert_true,
+    define_case,
+    require_condition,
+    run_statement,
+    start_thread,
+    wait_until,
+)
+from reproductions.support.databases import FAST_STORAGE_FLAGS
+from reproductions.support.reversals import commit_mistake, read_json_lines, run_reversal, sum_rows
+from reproductions.support.shop import CREATE_ORDERS, Shop
+
+COUNT_TOTALS = "SELECT total, count(*) FROM orders GROUP BY 1 ORDER BY 1"
+ADD_FLAGS = ("--merge", "--add=public.orders.total")
+# The reversal of order 1 waits on this server, and on no other, until the row of `gate` is deleted.
+CREATE_GATE = """
+    CREATE TABLE gate AS SELECT pg_postmaster_start_time() AS start_time;
+    CREATE FUNCTION wait_for_gate() RETURNS bool LANGUAGE plpgsql AS $$ BEGIN
+        WHILE current_setting('session_replication_role') = 'replica'
+            AND EXISTS (SELECT FROM public.gate WHERE start_time = pg_postmaster_start_time())
+        LOOP PERFORM pg_sleep(0.05); END LOOP;
+        RETURN true;
+    END $$;
+    ALTER TABLE orders ADD CHECK (id <> 1 OR wait_for_gate())"""
+
+
+def create_shop(context, row_count, *statements):
+    shop = Shop(context, *FAST_STORAGE_FLAGS)
+    shop.run_writes(CREATE_ORDERS)
+    shop.insert_orders(row_count)
+    shop.run_writes("SELECT", *statements)
+    return shop
+
+
+def wait_for_blocked_reversal(shop):
+    query = "SELECT pid FROM pg_stat_activity WHERE wait_event = 'PgSleep'"
+    require_condition(wait_until(lambda: shop.run_writes(query), 90), "no reversal has reached the gate")
+
+
+def list_branches(shop):
+    return [branch["name"] for branch in shop.cluster.require_command("branch", "list", "shop")]
+
+
+def assert_refusal(shop, xid, text):
+    result, _ = run_reversal(shop, [xid], "--apply", "--skip-conflicts")
+    assert_true(result.exit_code == REFUSED_EXIT_CODE and text in result.error["message"], f"{text=}: {result}")
+
+
+@define_case(timeout_seconds=240)
+def check_reversal_acts_once_and_can_be_reverted(context):
+    """Trigger: the mistake deletes duplicates without a key. Control: their values differ."""
+    shop = create_shop(context, 3, f"CREATE TABLE notes AS VALUES (1), ({2 - context.should_inject_fault})")
+    query = "SELECT orders::text FROM orders UNION ALL SELECT notes::text FROM notes ORDER BY 1"
+    correct_rows = shop.run_writes(query)
+    mistake = "UPDATE orders SET id = id - 1; DELETE FROM notes; COPY notes FROM PROGRAM 'seq 5 1004'"
+    xid = commit_mistake(context, shop, mistake)
+    damaged_rows, path = shop.run_writes(query), shop.cluster.directory / "diff.jsonl"
+    result = shop.cluster.run_command("diff", "shop", "--xid", xid, "--limit=1")
+    assert_equal("diff", sum_rows(result, "inserted", "updated", "deleted"), [1000, 3, 2])
+    shop.cluster.require_command("diff", "shop", "--xid", xid, "--table=public.orders", "--output", path)
+    ids = [(row["before"]["id"], row["after"]["id"]) for row in result.value["rows"] + read_json_lines(path)]
+    assert_equal("changed IDs", ids, [("1", "0"), ("1", "0"), ("2", "1"), ("3", "2")])
+    assert_equal("dry run", sum_rows(run_reversal(shop, [xid])[0], "clean", "conflict"), [1005, 0])
+    assert_equal("rows after the dry run", shop.run_writes(query), damaged_rows)
+    reversal_xids = []
+    for expected_counts in [1005, 0], [0, 1005]:
+        result, _ = run_reversal(shop, [xid], "--apply")
+        assert_equal("counts", sum_rows(result, "clean", "already_reverted"), expected_counts)
+        assert_equal("rows after the reversal", shop.run_writes(query), correct_rows)
+        reversal_xids.append(result.value["xid"])
+    assert_equal("second reversal", sum_rows(run_reversal(shop, reversal_xids[:1], "--apply")[0], "clean"), [1005])
+    assert_equal("rows after the second reversal", shop.run_writes(query), damaged_rows)
+    assert_equal("first reversal again", sum_rows(run_reversal(shop, [xid])[0], "conflict"), [1005])
+    assert_equal("branches", list_branches(shop), ["main"])
+
+
+@define_case(timeout_seconds=400)
+def check_inexact_reversals_are_refused(context):
+    """Trigger: the mistake or a later statement does what no reversal can follow. Control: neither does."""
+    shop = create_shop(context, 100, "CREATE TYPE mood AS ENUM ('a', 'b')")
+    for text, setup, mistake, later_statement in [
+        ("rewritten", "", "", "VACUUM FULL items"),
+        ("columns have changed", "", "", "ALTER TABLE items ADD extra int DEFAULT 5"),
+        ("type has changed", "", "", "ALTER TYPE mood RENAME VALUE 'b' TO 'c'"),
+        ("logs no rows", "", "TRUNCATE items", ""),
+        ("pg_largeobject", "", "SELECT lo_from_bytea(0, 'a')", ""),
+        ("unlogged table", "ALTER TABLE items SET UNLOGGED", "", ""),
+        ("GENERATED ALWAYS", "", "UPDATE items SET id = DEFAULT", ""),
+    ]:
+        shop.run_writes(
+            "DROP TABLE IF EXISTS items; UPDATE orders SET total = 10",
+            "CREATE TABLE items (id int GENERATED ALWAYS AS IDENTITY, mood mood DEFAULT 'a')",
+            f"INSERT INTO items SELECT FROM generate_series(1, 100); {setup * context.should_inject_fault}",
+        )
+        statements = (
+            f"UPDATE items SET mood = NULL; {mistake * context.should_inject_fault}; UPDATE orders SET total = 0"
+        )
+        xid = commit_mistake(context, shop, statements)
+        if context.should_inject_fault:
+            shop.run_writes(later_statement or "SELECT")
+            assert_refusal(shop, xid, text)
+            assert_equal(f"totals with {text=}", shop.run_writes(COUNT_TOTALS), [(0, 100)])
+    result, _ = run_reversal(shop, [xid], "--apply", "--skip-table=public.items")
+    assert_equal(f"totals after {result}", shop.run_writes(COUNT_TOTALS), [(10, 100)])
+    assert_equal("moods in the skipped table", shop.run_writes("SELECT count(mood) FROM items"), [(0,)])
+
+
+@define_case(timeout_seconds=180)
+def check_reversal_reads_row_of_transaction_that_began_before_the_mistake(context):
+    """Trigger: a row's insertion precedes the first mistake by far, and commits just before the second. Control: it commits at once."""
+    shop = create_shop(context, 1)
+    connection = context.open_connection(shop.writes_uri)
+    run_statement(connection, "BEGIN; " * context.should_inject_fault + "INSERT INTO orders VALUES (2, 20)")
+    shop.run_writes("CREATE TABLE filler AS SELECT generate_series(1, 20000)")
+    xids = [commit_mistake(context, shop, "UPDATE orders SET total = 0")]
+    run_statement(connection, "COMMIT")
+    xids.append(commit_mistake(context, shop, "UPDATE orders SET total = 1"))
+    result, _ = run_reversal(shop, xids, "--apply")
+    assert_equal(f"totals after {result}", shop.run_writes(COUNT_TOTALS), [(10, 1), (20, 1)])
+
+
+@define_case(timeout_seconds=180)
+def check_reversal_needs_restore_scope_and_runs_checks_as_owner(context):
+    """Trigger: the owner's CHECK function tries to become a superuser. Control: it only records its role."""
+    escape = "BEGIN RESET ROLE; EXCEPTION WHEN OTHERS THEN END;" * context.should_inject_fault
+    shop = create_shop(
+        context,
+        1,
+        "CREATE ROLE application; CREATE TABLE roles (name text); GRANT INSERT ON roles TO application",
+        f"""CREATE FUNCTION record_role() RETURNS bool LANGUAGE plpgsql
+            AS 'BEGIN {escape} INSERT INTO public.roles VALUES (current_user); RETURN true; END'""",
+        "ALTER TABLE orders OWNER TO application, ADD CHECK (total = 0 OR record_role()) NOT VALID",
+    )
+    xid, path = commit_mistake(context, shop, "UPDATE orders SET total = 0"), shop.cluster.directory / "user.token"
+    for scope, exit_code in ("read", REFUSED_EXIT_CODE), ("branches", REFUSED_EXIT_CODE), ("restore", 0):
+        path.write_text(shop.cluster.require_command("token", "create", scope, "--scope", scope)["token"])
+        for command in ["diff"], ["revert", "--apply"]:
+            result = shop.cluster.run_command("--token-file", path, *command, "shop", "--xid", xid)
+            assert_equal(f"exit code of {command} with {scope=}: {result}", result.exit_code, exit_code)
+    assert_equal("roles of the check", shop.run_writes("TABLE roles"), [("application",)])
+
+    def has_audit_entry():
+        entries = shop.cluster.require_command("audit", "--since=1h ago")
+        return any(entry["path"].endswith("/revert") and entry["parameters"].get("xids") == [xid] for entry in entries)
+
+    assert_true(wait_until(has_audit_entry, 30), "the audit log lacks the reversal")
+
+
+@define_case(timeout_seconds=180)
+def check_write_during_reversal_is_a_conflict(context):
+    """Trigger: a row gets an update to equal values after the reversal has read the WAL. Control: it is only locked."""
+    shop = create_shop(context, 3, CREATE_GATE)
+    xid = commit_mistake(
+        context, shop, "UPDATE orders SET total = 0 WHERE id > 1; UPDATE orders SET total = 0 WHERE id = 1"
+    )
+    reversal = start_thread(run_reversal, shop, [xid], "--apply")
+    wait_for_blocked_reversal(shop)
+    statement = (
+        "UPDATE orders SET total = 0 WHERE id = 2"
+        if context.should_inject_fault
+        else "SELECT FROM orders WHERE id = 2 FOR UPDATE"
+    )
+    later_xid = commit_mistake(context, shop, f"{statement}; DELETE FROM gate")
+    result, conflicts = reversal.result()
+    actual = (result.exit_code, [(row["key"], row["later_xid"]) for row in conflicts], shop.run_writes(COUNT_TOTALS))
+    conflict = (REFUSED_EXIT_CODE, [({"id": "2"}, later_xid)], [(0, 3)])
+    assert_equal(f"outcome of {result}", actual, conflict if context.should_inject_fault else (0, [], [(10, 3)]))
+
+
+@define_case(timeout_seconds=240)
+def check_counters_stay_exact_beside_increments(context):
+    """Trigger: four clients increment ten of the damaged counters during each reversal. Control: no client does."""
+    shop = create_shop(context, 5000, "ALTER TABLE orders ADD version int DEFAULT 0")
+    increment = "UPDATE orders SET total = total + 1, version = 7 WHERE id = (SELECT 500 * random(1, 10))"
+    requests = [lambda connection: connection.execute(increment)] * 4 * context.should_inject_fault
+    clients = context.start_clients(shop.writes_uri, requests, think_seconds=0.005)
+    for flags in [], ["--batched", "--jobs=3"]:
+        xid = commit_mistake(context, shop, "UPDATE orders SET total = total - 1000, version = version + 1")
+        result, _ = run_reversal(shop, [xid], "--apply", *ADD_FLAGS, "--keep=public.orders.version", *flags)
+        assert_equal(f"conflicts with {flags=}", sum_rows(result, "conflict"), [0])
+    clients.stop_threads()
+    assert_equal("failures", clients.failures, [])
+    expected_rows = [(50_000 + len(clients.completion_times), 10, 2)]
+    assert_equal("totals", shop.run_writes("SELECT sum(total), min(total), min(version) FROM orders"), expected_rows)
+
+
+def verify_interrupted_reversal(context, interrupt_job):
+    """Two batches have committed at the interruption. A repeated batch would add to its counters twice."""
+    shop = create_shop(context, 5000, CREATE_GATE)
+    xid = commit_mistake(context, shop, "UPDATE orders SET total = 0")
+    shop.run_writes("UPDATE orders SET total = total + 1 WHERE id % 100 = 0")
+    reversal = start_thread(run_reversal, shop, [xid], "--apply", "--batched", *ADD_FLAGS)
+    wait_for_blocked_reversal(shop)
+    if context.should_inject_fault:
+        interrupt_job(shop)
+    else:
+        shop.run_writes("DELETE FROM gate")
+    assert_equal("counts", sum_rows(reversal.result()[0], "clean", "merged", "conflict"), [4950, 50, 0])
+    assert_equal("totals", shop.run_writes(COUNT_TOTALS), [(10, 4950), (11, 50)])
+    assert_equal("branches", list_branches(shop), ["main"])
+
+
+@define_case(timeout_seconds=240)
+def check_reversal_continues_after_loss_of_its_host(context):
+    """Trigger: the agent and its servers are killed between two batches. Control: they are not."""
+    verify_interrupted_reversal(context, lambda shop: shop.cluster.kill_node(shop.cluster.get_compute("shop")["node"]))
+
+
+@define_case(timeout_seconds=240)
+def check_reversal_continues_after_swap(context):
+    """Trigger: the server is swapped between two batches. Control: it is not."""
+    verify_interrupted_reversal(context, lambda shop: shop.cluster.require_command("swap", "shop"))
+
+
+@define_case(timeout_seconds=240)
+def check_reversal_continues_after_restart_of_controller_and_session(context):
+    """Trigger: the controller and the reversal's session are killed between two batches. Control: they are not."""
+
+    def restart_controller(shop):
+        shop.cluster.kill_node("controller-1")
+        sessions = "pg_stat_activity WHERE application_name = 'branchline revert'"
+        shop.run_writes(f"SELECT pg_terminate_backend(pid) FROM {sessions}", "DELETE FROM gate")
+        shop.cluster.start_node("controller-1")
+
+    verify_interrupted_reversal(context, restart_controller)
+
+
+@define_case(timeout_seconds=240)
+def check_job_outlives_its_command_until_it_is_canceled(context):
+    """The command is killed. Trigger: its job is canceled before the command is repeated. Control: both jobs run."""
+    shop = create_shop(context, 3, CREATE_GATE, "ALTER TABLE orders DROP CONSTRAINT orders_pkey")
+    xid = commit_mistake(context, shop, "DELETE FROM orders")
+    with shop.cluster.start_command("revert", "shop", "--xid", xid, "--apply") as command:
+        wait_for_blocked_reversal(shop)
+        command.kill()
+    [job] = shop.cluster.require_command("job", "list", "shop")
+    assert_equal("progress", job["progress"], "reverting, 3 rows left")
+    if context.should_inject_fault:
+        shop.cluster.require_command("job", "cancel", "shop", job["id"])
+        assert_equal("jobs", shop.cluster.require_command("job", "list", "shop"), [])
+    repetition = start_thread(run_reversal, shop, [xid], "--apply")
+    shop.run_writes("DELETE FROM gate")
+    counts = sum_rows(repetition.result()[0], "clean", "already_reverted")
+    assert_equal("counts", counts, [3, 0] if context.should_inject_fault else [0, 3])
+    assert_equal("totals", shop.run_writes(COUNT_TOTALS), [(10, 3)])
