@@ -6,6 +6,8 @@ import signal
 import subprocess
 import time
 
+from psycopg import sql
+
 from reproductions.harness import (
     REFUSED_EXIT_CODE,
     SERVICE_ROLES,
@@ -50,6 +52,7 @@ from reproductions.support.s3_proxy import build_s3_error, start_s3_proxy
 from reproductions.support.stock import StockServer, create_shared_directory
 
 CREATE_TABLE = "CREATE TABLE orders (id serial PRIMARY KEY, label text)"
+CREATE_PRICES = "CREATE TABLE prices (id int PRIMARY KEY)"
 SELECT_LABELS = "SELECT DISTINCT label FROM orders ORDER BY 1"
 CREATE_ORDERS = "CREATE TABLE orders (id serial PRIMARY KEY, phase text, padding text)"
 INSERT_ORDER = "INSERT INTO orders DEFAULT VALUES"
@@ -77,6 +80,39 @@ def replace_two_log_disks(cluster):
         cluster.erase_node(name)
     for name in cluster.list_nodes("log-server"):
         cluster.start_node(name)
+
+
+@define_case(timeout_seconds=180)
+def check_subscription_is_disabled_after_recovery_with_loss(context):
+    """Trigger: `branch recover` discards rows that a subscription has confirmed. Control: it finds a healthy log."""
+    publisher = StockServer(context).create_data_directory().start_server(wal_level="logical")
+    run_query(publisher.uri, CREATE_PRICES, "CREATE PUBLICATION prices FOR TABLE prices")
+    cluster = context.start_cluster(settings={"log_server.archive_interval_millis": 300000})
+    uri = cluster.create_database("shop")
+    subscribe = sql.SQL("CREATE SUBSCRIPTION feed CONNECTION {} PUBLICATION prices WITH (copy_data = false)")
+    run_query(uri, CREATE_PRICES, subscribe.format(publisher.uri))
+    # With one log server down, a commit proves that both others have the subscription.
+    cluster.kill_node("log-server-1")
+    run_query(uri, CREATE_TABLE)
+    cluster.start_node("log-server-1")
+    if context.should_inject_fault:
+        cluster.kill_node("log-server-3")
+    run_query(publisher.uri, "INSERT INTO prices VALUES (1)")
+    require_condition(wait_until(lambda: try_query(uri, "TABLE prices") == [(1,)], 60), "the row did not arrive")
+    if context.should_inject_fault:
+        for name in cluster.list_nodes("compute-agent"):
+            cluster.kill_node(name)
+        replace_two_log_disks(cluster)
+        for name in cluster.list_nodes("compute-agent"):
+            cluster.start_node(name)
+    branch = cluster.require_command("branch", "recover", "shop/main", "--accept-data-loss")
+    is_enabled = not context.should_inject_fault
+    assert_equal("subenabled", retry_query(uri, "SELECT subenabled FROM pg_subscription", 30), [(is_enabled,)])
+    assert_equal("named subscriptions", branch.get("disabled_subscriptions"), None if is_enabled else ["postgres.feed"])
+    run_query(uri, "ALTER SUBSCRIPTION feed ENABLE")
+    run_query(publisher.uri, "INSERT INTO prices VALUES (2)")
+    has_resumed = wait_until(lambda: try_query(uri, "SELECT max(id) FROM prices") == [(2,)], 60)
+    assert_true(has_resumed, "the enabled subscription receives no row")
 
 
 @define_case(timeout_seconds=180)

@@ -2,8 +2,10 @@
 
 use branchline_compute_shared::{Duty, SharedServer, WriteFence};
 use branchline_metadata::records::{BranchRecord, DatabaseRecord, EndpointRecord};
-use branchline_metadata::{Metadata, TableCache};
+use branchline_metadata::TableCache;
 use branchline_types::{BranchId, Error, Result, ScheduledJobs};
+
+use crate::records::Records;
 
 /// What etcd says about a branch's scheduled jobs and its database's endpoints.
 pub struct RoutePolicy {
@@ -14,12 +16,20 @@ pub struct RoutePolicy {
 impl RoutePolicy {
     /// A primary calls it after opening its epoch: a route change that this read misses sends `FenceRoute` or fences
     /// the epoch.
-    pub async fn load(metadata: &Metadata, branch: BranchId) -> Result<Self> {
-        let database = branch.get_database();
+    pub async fn load(records: &Records, branch: BranchId) -> Result<Self> {
+        let (metadata, database) = (&records.metadata, branch.get_database());
         let (endpoints, record) = tokio::try_join!(
             metadata.list_records::<EndpointRecord>(&database),
             metadata.get_required::<BranchRecord>(&branch)
         )?;
+        // A forced recovery keeps the route's version, so `follow_endpoints` would grant the duty from an older record.
+        for endpoint in endpoints.iter().filter(|endpoint| endpoint.must_disable_subscriptions) {
+            let key = (database, endpoint.name.clone());
+            let find_current = |cache: &TableCache<EndpointRecord>| {
+                cache.get_record(&key).filter(|cached| cached.revision >= endpoint.revision)
+            };
+            records.endpoints.wait_until(find_current).await;
+        }
         Ok(Self {
             scheduled_jobs: record.scheduled_jobs,
             endpoints: endpoints.into_iter().map(|endpoint| endpoint.value).collect(),

@@ -205,7 +205,7 @@ async fn start_server(
     let branch = spec.branch;
     let mut position = writer.get_start();
     let (mut state, route_policy) =
-        tokio::try_join!(prefetch.fetch_state(position.lsn), RoutePolicy::load(&context.metadata, branch))?;
+        tokio::try_join!(prefetch.fetch_state(position.lsn), RoutePolicy::load(records, branch))?;
     stopwatch.finish_phase("state");
     state.remove_move_targets();
     let snapshot = Snapshot::take_from(&mut state, branch, position)?;

@@ -210,13 +210,14 @@ async fn wait_for_warming(controller: &Controller, branch: BranchId, timeout: Du
     Ok(())
 }
 
-/// Makes a branch writable again after more log disks were lost than a takeover tolerates.
+/// Makes a branch writable again after more log disks were lost than a takeover tolerates. Returns the names of its
+/// disabled subscriptions.
 pub async fn recover_log(
     controller: &Controller,
     request: &RequestId,
     branch: BranchId,
     options: &RecoverBranch,
-) -> Result<()> {
+) -> Result<Vec<String>> {
     if !options.accept_data_loss {
         return Err(Error::refused("a forced recovery can lose acknowledged commits; pass --accept-data-loss"));
     }
@@ -224,7 +225,8 @@ pub async fn recover_log(
     request.commit_once(controller, "recover", force_recovery).await?;
     let assignment = computes::assign_compute(controller, branch, Priority::Production);
     assignment.await.map_err(|error| error.report_change("recovered the log"))?;
-    computes::wait_for_compute(controller, branch).await.map(drop)
+    computes::wait_for_compute(controller, branch).await?;
+    crate::subscriptions::disable_after_recovery(controller, branch).await
 }
 
 /// Returns a name such as `restore-20270106-140307-123`, which ends with milliseconds.

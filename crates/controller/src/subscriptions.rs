@@ -1,4 +1,4 @@
-//! Disables the logical replication subscriptions of the branch to which `writes` moves.
+//! Disables the logical replication subscriptions of the branch to which `writes` moves, or that has lost commits.
 //!
 //! A publisher's slot never sends a change again once any branch has confirmed it, and no comparison of two branches
 //! proves that the new one has every such change. No branch runs subscriptions until the route change is complete, so
@@ -13,7 +13,7 @@ use branchline_types::{BranchId, Result};
 
 use crate::computes::call_started_server;
 use crate::controller::Controller;
-use crate::preconditions::Preconditions;
+use crate::preconditions::{Preconditions, retry_while_fenced};
 
 /// Includes the start of a stopped or failed server.
 const CALL_TIMEOUT: Duration = Duration::from_secs(30);
@@ -26,7 +26,7 @@ pub async fn disable_subscriptions(controller: &Controller, endpoint: &Versioned
     call_started_server(controller, endpoint.branch, &call, CALL_TIMEOUT).await
 }
 
-/// Completes a move that has set `must_disable_subscriptions`. It must be repeated if `endpoint` has changed.
+/// Completes a change that has set `must_disable_subscriptions`. It must be repeated if `endpoint` has changed.
 pub async fn disable_deferred_subscriptions(
     controller: &Controller,
     endpoint: &Versioned<EndpointRecord>,
@@ -35,6 +35,21 @@ pub async fn disable_deferred_subscriptions(
     let completed = EndpointRecord { must_disable_subscriptions: false, ..endpoint.value.clone() };
     let transaction = Transaction::new().require_unchanged(endpoint).put_record(&completed);
     controller.metadata.commit_transaction(transaction).await.map(drop)
+}
+
+/// Completes a forced recovery of `branch`. Returns its disabled subscriptions, or none unless it has `writes`.
+pub async fn disable_after_recovery(controller: &Controller, branch: BranchId) -> Result<Vec<String>> {
+    let disable_and_list = || async {
+        let endpoints = controller.metadata.list_records::<EndpointRecord>(&branch.get_database()).await?;
+        let Some(writes) = endpoints.iter().find(|endpoint| !endpoint.is_read_only && endpoint.branch == branch) else {
+            return Ok(Vec::new());
+        };
+        if writes.must_disable_subscriptions && writes.unfenced_branches.is_empty() {
+            disable_deferred_subscriptions(controller, writes).await?;
+        }
+        list_disabled_names(controller, branch).await
+    };
+    retry_while_fenced(disable_and_list).await
 }
 
 pub async fn list_disabled_names(controller: &Controller, branch: BranchId) -> Result<Vec<String>> {

@@ -157,6 +157,7 @@ pub async fn list_branches(
             swap: None,
             left_behind: None,
             restored_state: None,
+            disabled_subscriptions: Vec::new(),
         });
     }
     Ok(views)

@@ -60,7 +60,7 @@ pub async fn describe_diverged_commits(
     let count = commit_count.map_or("unknown".to_owned(), |count| count.to_string());
     let warning = warning.as_ref().map(|warning| format!("\nWarning: {warning}.")).unwrap_or_default();
     let sequences = format_unmatched_sequences(diverged);
-    let subscriptions: String = disabled_subscriptions.iter().map(|name| format_disabled_subscription(name)).collect();
+    let subscriptions = format_disabled_subscriptions(disabled_subscriptions);
     let swap_losses: String =
         diverged.timeline_swap.iter().map(|swap| super::swap::format_losses(database, swap)).collect();
     // The move is complete, so the command succeeds even without this list.
@@ -95,11 +95,14 @@ fn format_unmatched_sequences(diverged: &DivergedCommits) -> String {
     }
 }
 
-fn format_disabled_subscription(name: &str) -> String {
-    format!(
-        "\nSubscription {name} is disabled. Its publisher will not resend the changes that other branches received; copy \
-         any that this branch lacks, and then run ALTER SUBSCRIPTION ... ENABLE."
-    )
+pub fn format_disabled_subscriptions(names: &[String]) -> String {
+    let format_line = |name| {
+        format!(
+            "\nSubscription {name} is disabled. Its publisher will not resend the changes that it has delivered; copy \
+             any that this branch lacks, and then run ALTER SUBSCRIPTION ... ENABLE."
+        )
+    };
+    names.iter().map(format_line).collect()
 }
 
 /// Returns sentences on a new line about the branch that `writes` now points to, or nothing.

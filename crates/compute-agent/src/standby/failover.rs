@@ -54,7 +54,7 @@ impl Standby {
                     incarnation.start_lsn
                 )));
             }
-            let load_policy = RoutePolicy::load(&records.metadata, branch);
+            let load_policy = RoutePolicy::load(records, branch);
             tokio::try_join!(load_policy, feed.wait_for_replay(end.lsn))?.0.apply_to_server(&server.shared)?;
             // Replay can have ended the session that the standby opened at its start.
             let session = server.admin.open_session().await?;

@@ -128,6 +128,9 @@ pub struct Branch {
     /// Only in the response to a restore, if the page servers answered in time.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub restored_state: Option<RestoredState>,
+    /// Only in the response to a recovery of the branch of `writes`. Each is `DATABASE.NAME`.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub disabled_subscriptions: Vec<String>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]

@@ -217,6 +217,6 @@ async fn recover_branch(
 ) -> ApiResult<Branch> {
     let database = find_database(&controller, &database).await?;
     let branch = find_branch(&controller, &database, &branch).await?.id;
-    restore::recover_log(&controller, &request, branch, &options).await?;
-    Ok(Json(views::build_branch(&controller, &database, branch).await?))
+    let disabled_subscriptions = restore::recover_log(&controller, &request, branch, &options).await?;
+    Ok(Json(Branch { disabled_subscriptions, ..views::build_branch(&controller, &database, branch).await? }))
 }

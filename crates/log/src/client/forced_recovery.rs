@@ -151,6 +151,14 @@ impl LogClient {
         if let Some(record) = metadata.get_record::<BranchRecord>(&branch).await? {
             transaction = transaction.require_unchanged(&record).put_record(&record.value);
         }
+        // A publisher does not resend the changes that the lost commits have confirmed.
+        for endpoint in metadata.list_records::<EndpointRecord>(&branch.get_database()).await? {
+            let can_return = endpoint.get_pending_transfer().is_some_and(|transfer| transfer.source == branch);
+            if !endpoint.is_read_only && (endpoint.branch == branch || can_return) {
+                let record = EndpointRecord { must_disable_subscriptions: true, ..endpoint.value.clone() };
+                transaction = transaction.require_unchanged(&endpoint).put_record(&record);
+            }
+        }
         let transaction = self.rewind_archiving(transaction, &closed).await?;
         if !self.expire_deleted_descendants(log, end.lsn).await? {
             return Ok(None);

@@ -130,7 +130,8 @@ pub struct EndpointRecord {
     /// `None` once the latest move has carried over the logins and sequences, and for a read-only endpoint.
     #[serde(default)]
     pub transfer: Option<Transfer>,
-    /// `branch` could run no server at the move. Its subscriptions must not run before a controller has disabled them.
+    /// `branch` could run no server at the move, or has lost commits. Its subscriptions must not run before a controller
+    /// has disabled them.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub must_disable_subscriptions: bool,
 }
