@@ -694,6 +694,25 @@ def check_reused_role_name_gets_no_privileges_after_second_restore(context):
 
 
 @define_case(timeout_seconds=120)
+def check_later_copy_to_reads_omits_ambiguous_role(context):
+    """Trigger: production and the branch of `reads` each create a role of one name. Control: the names differ."""
+    cluster = context.start_cluster(*FAST_STORAGE_FLAGS)
+    uri, name = cluster.create_database("shop"), "app" if context.should_inject_fault else "other"
+    run_query(uri, "CREATE TABLE salaries AS SELECT 1 AS amount; CREATE ROLE former LOGIN")
+    cluster.require_command("branch", "create", "shop/first")
+    cluster.require_command("endpoint", "set", "shop", "reads", "--branch", "first")
+    branch_uri = cluster.get_uri("shop/first")
+    run_query(branch_uri, "CREATE ROLE app; GRANT SELECT ON salaries TO app")
+    run_query(uri, f"CREATE ROLE {name} IN ROLE former; ALTER ROLE former NOLOGIN")
+    query = "SELECT rolcanlogin FROM pg_roles WHERE rolname = 'former'"
+    assert_true(wait_until(lambda: run_query(branch_uri, query) == [(False,)], 60), "the revocation was not copied")
+    assert_equal("roles that read salaries", list_table_readers(branch_uri, ["app"]), ["app"])
+    if context.should_inject_fault:
+        move_despite_ambiguous_roles(cluster, "reads", "first", "app")
+    assert_equal("production's roles that read salaries", list_table_readers(branch_uri, [name]), [])
+
+
+@define_case(timeout_seconds=120)
 def check_independently_created_roles_are_ambiguous(context):
     """Trigger: two siblings create a role with the same name, which also gets the same OID. Control: the names differ."""
     cluster = context.start_cluster(*FAST_STORAGE_FLAGS)

@@ -3,13 +3,14 @@
 //! Every replacement first rewrites the branch's `ReplacedLoginsRecord`, and is conditional on that revision and on the
 //! record of `writes`. So a delayed one follows neither a later replacement nor a move of `writes`.
 
+use std::collections::HashSet;
 use std::time::Duration;
 
 use branchline_metadata::Versioned;
 use branchline_metadata::records::{DatabaseRecord, EndpointRecord};
 use branchline_rpc::calls::agent::GetCommittedLsn;
 use branchline_rpc::calls::endpoint_state::{ListAmbiguousRoles, LoginSource, Logins, ReadLogins, ReplaceLogins};
-use branchline_types::{BranchId, Error, Result, ResultExt};
+use branchline_types::{BranchId, CatalogText, Error, Result, ResultExt};
 
 use super::reader::{BranchReader, call_server};
 use crate::api::Target;
@@ -75,6 +76,9 @@ pub async fn prepare_logins<F: Future<Output = Result<Versioned<EndpointRecord>>
 }
 
 /// Copies the logins of the branch of `writes` again if they have changed since the last copy.
+///
+/// It omits each role whose name is ambiguous, which only `--force` may decide. Refusing the whole copy would keep the
+/// revoked passwords of all other roles valid.
 pub async fn follow_logins(
     controller: &Controller,
     database: &DatabaseRecord,
@@ -89,10 +93,26 @@ pub async fn follow_logins(
     let source = writes.branch;
     let request = ReadLogins { branch: source };
     let Some(logins) = computes::call_agent(controller, source, &request, POLL_TIMEOUT).await? else { return Ok(()) };
-    if target.stored.as_ref().is_some_and(|stored| stored.source_digest == Some(compute_digest(&logins))) {
+    if target.has_copy_of(&logins) {
         return Ok(());
     }
-    target.copy_logins(&BranchReader { controller, database, branch: source }, logins).await
+    let source = BranchReader { controller, database, branch: source };
+    let ambiguous_names = list_ambiguous_names(&source, target.reader.branch, &logins).await?;
+    let logins = remove_roles(logins, &ambiguous_names);
+    if target.has_copy_of(&logins) {
+        return Ok(());
+    }
+    for name in ambiguous_names {
+        tracing::warn!(database = database.name, %name, "a role is not copied to `reads`, because its name is ambiguous");
+    }
+    target.copy_logins(&source, logins).await
+}
+
+fn remove_roles(mut logins: Logins, names: &[CatalogText]) -> Logins {
+    let removed_roles = logins.roles.extract_if(.., |role| names.contains(&role.name));
+    let oids: HashSet<_> = removed_roles.map(|role| role.oid).collect();
+    logins.memberships.retain(|grant| !oids.contains(&grant.role) && !oids.contains(&grant.member));
+    logins
 }
 
 /// Gives the next branch of `writes` the `logins` of `source`, or without them its own.
@@ -124,9 +144,7 @@ pub async fn transfer_logins(
 
 /// Refuses a copy of `logins` that would take a name from a role of `target` which may be meant to be the same role.
 pub async fn check_role_matches(source: &BranchReader<'_>, target: BranchId, logins: &Logins) -> Result<()> {
-    let replacement =
-        ReplaceLogins { branch: target, logins: logins.clone(), source: Some(describe_source(source, target).await?) };
-    let names = call_server(source.controller, target, &ListAmbiguousRoles(replacement)).await?;
+    let names = list_ambiguous_names(source, target, logins).await?;
     if names.is_empty() {
         return Ok(());
     }
@@ -135,6 +153,12 @@ pub async fn check_role_matches(source: &BranchReader<'_>, target: BranchId, log
         takes them for different roles, so production's get none of the privileges that the branch's have",
         Vec::from_iter(names.iter().map(ToString::to_string)).join(", ")
     )))
+}
+
+async fn list_ambiguous_names(source: &BranchReader<'_>, target: BranchId, logins: &Logins) -> Result<Vec<CatalogText>> {
+    let replacement =
+        ReplaceLogins { branch: target, logins: logins.clone(), source: Some(describe_source(source, target).await?) };
+    call_server(source.controller, target, &ListAmbiguousRoles(replacement)).await
 }
 
 async fn describe_source(source: &BranchReader<'_>, target: BranchId) -> Result<LoginSource> {
@@ -165,6 +189,10 @@ impl<'a> LoginTarget<'a> {
 
     fn follows_production(&self) -> bool {
         self.stored.as_ref().is_none_or(|stored| stored.source_digest.is_some())
+    }
+
+    fn has_copy_of(&self, logins: &Logins) -> bool {
+        self.stored.as_ref().is_some_and(|stored| stored.source_digest == Some(compute_digest(logins)))
     }
 
     /// Returns `None` if the branch still has its own logins.
