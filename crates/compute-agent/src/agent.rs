@@ -5,6 +5,7 @@ use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
+use branchline_local_versions::{VersionHost, VersionRegistry};
 use branchline_metadata::records::{ComputeRecord, ComputeSpec, ComputeStatusRecord};
 use branchline_metadata::{Change, Record, Transaction, retry_while_unavailable};
 use branchline_node::NodeContext;
@@ -22,7 +23,6 @@ use crate::directory::DirectoryAllocator;
 use crate::hot_set::WarmingService;
 use crate::installation::Installations;
 use crate::isolation::{PortAllocator, UserAllocator};
-use crate::local_versions::VersionRegistry;
 use crate::metrics::Metrics;
 use crate::primary::Primary;
 use crate::retransmission::{SETTINGS_DIRECTORY, check_retransmission_limit};
@@ -69,7 +69,8 @@ impl Agent {
         }
         // Without TLS the agent is on loopback, possibly in a container that has few user IDs, and its servers share one.
         let users = context.tls.is_some().then(UserAllocator::new);
-        let directories = Arc::new(DirectoryAllocator::new(context.data_directory.join("servers"), users)?);
+        let parent_directory = context.data_directory.join("servers");
+        let directories = Arc::new(DirectoryAllocator::new(parent_directory.clone(), users)?);
         let installations = Installations::new(config.postgres_directory.as_deref(), directories.clone()).await?;
         retry_while_unavailable(|| delete_previous_statuses(&context)).await?;
         let cluster = Arc::new(ClusterClient::connect(context.clone()).await?);
@@ -85,7 +86,11 @@ impl Agent {
             cpu_shares: CpuShares::start(core_count)?,
             warming: WarmingService::new(context.clone(), cluster.records.endpoints.clone(), &metrics),
             unlogged_stagings: StagingRegistry::default(),
-            local_versions: VersionRegistry::new(cluster.clone(), directories.clone()),
+            local_versions: VersionRegistry::new(VersionHost {
+                cluster: cluster.clone(),
+                hot_sets: Box::new(crate::hot_set::PublishedHotSets(context.clone())),
+                parent_directory,
+            }),
             directories,
             listen_address,
             ports: PortAllocator::new(listen_address, config.server_ports),

@@ -70,7 +70,7 @@ pub fn build_routes(agent: &Arc<Agent>) -> Router {
             agent.get_primary(branch).await?.write_time_barrier(time).await
         })
         .add_handler(|agent, call| async move { Ok(agent.storage_probes.find_storage_fault(call).await) })
-        .add_handler(|agent, call| async move { Ok(agent.cluster.active_archivers.has_attempt(call)) })
+        .add_handler(|_, call| async move { Ok(crate::archiving::has_archive_attempt(call)) })
         .add_handler(|agent, call| async move { Ok(agent.servers.server_logs.read_lines(call)) })
         .add_handler(|agent, ListRoleMemberships { branch, role }| async move {
             agent.get_unreleased_primary(branch).await?.server.admin.list_role_memberships(&role).await

@@ -1,8 +1,8 @@
 //! Tells a server which route versions it serves, whether it accepts writes, and which duties it has.
 
 use branchline_compute_shared::{Duty, SharedServer, WriteFence};
-use branchline_metadata::records::{BranchRecord, DatabaseRecord, EndpointRecord};
 use branchline_metadata::TableCache;
+use branchline_metadata::records::{BranchRecord, DatabaseRecord, EndpointRecord};
 use branchline_types::{BranchId, Error, Result, ScheduledJobs};
 
 use crate::records::Records;

@@ -22,12 +22,10 @@ mod admin;
 mod agent;
 mod archiving;
 mod backpressure;
-mod blocking;
 mod branch_metrics;
 mod cache_memory;
 mod calls;
 mod catalog_lease;
-mod cluster_client;
 mod compute;
 mod config;
 mod confinement;
@@ -51,21 +49,17 @@ mod initialize;
 mod installation;
 mod isolation;
 mod jobs;
-mod local_versions;
 mod metrics;
 mod monitor;
 mod owner_role;
 mod pacer;
-mod page_server_pings;
 mod postmaster;
 mod primary;
 mod processes;
-mod records;
 mod required_settings;
 mod retirement;
 mod retransmission;
 mod role;
-mod routes;
 mod scheduled_jobs;
 mod segment_reader;
 mod server;
@@ -95,6 +89,7 @@ mod wal_service;
 mod wal_setup;
 mod writer;
 
+use branchline_cluster_client::{self as cluster_client, blocking, records, routes};
 use branchline_node::{Listeners, NodeContext};
 use branchline_types::Result;
 use tokio::signal::unix::{SignalKind, signal};
@@ -130,7 +125,7 @@ pub async fn run_service(context: NodeContext, listeners: Listeners, config: Con
     };
     tokio::select! {
         result = context.serve_control(control, calls::build_routes(&agent).merge(import::build_routes(&agent))) => result,
-        Err(error) = import::follow_imports(&agent.cluster) => Err(error),
+        Err(error) = branchline_import::follow_imports(&agent.cluster) => Err(error),
         never = agent.storage_probes.run_probes(|| agent.list_databases()) => match never {},
         never = agent.cluster.routes.ping_owners(context.issue_node_credential(), || agent.list_databases()) => match never {},
         never = dependencies::publish_host_versions(&agent.servers) => match never {},

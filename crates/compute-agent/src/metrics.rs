@@ -2,6 +2,7 @@
 
 use std::sync::atomic::AtomicU64;
 
+use branchline_local_versions::ReadCounters;
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::Registry;
@@ -13,8 +14,7 @@ pub struct Metrics {
     pub published_hot_pages: Counter,
     pub warmed_pages: Counter,
     pub warmed_bytes: Counter,
-    pub local_version_reads: Counter,
-    pub local_version_misses: Counter,
+    pub local_versions: ReadCounters,
 }
 
 impl Metrics {
@@ -33,8 +33,10 @@ impl Metrics {
             backpressure_seconds,
             server_failures: register_counter("server_failures", "Crashes and failed starts of primaries"),
             published_hot_pages: register_counter("published_hot_pages", "Pages in published hot sets"),
-            local_version_reads: register_counter("local_version_reads", "Pages served from a standby's versions"),
-            local_version_misses: register_counter("local_version_misses", "Pages that those versions lacked"),
+            local_versions: ReadCounters {
+                local_pages: register_counter("local_version_reads", "Pages served from a standby's versions"),
+                forwarded_pages: register_counter("local_version_misses", "Pages that those versions lacked"),
+            },
             warmed_pages: register_counter("warmed_pages", "Pages loaded from hot sets"),
             warmed_bytes: register_counter("warmed_bytes", "Bytes that those pages took on the network"),
         }

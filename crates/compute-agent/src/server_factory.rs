@@ -4,6 +4,7 @@ use std::net::IpAddr;
 use std::sync::Arc;
 
 use branchline_compute_shared::{ServerConfig, SharedServer, list_logged_forks};
+use branchline_local_versions::{LocalPageService, VersionRegistry};
 use branchline_metadata::records::{ComputeSpec, DatabaseRecord, get_default_cache_bytes};
 use branchline_page_protocol::StartState;
 use branchline_postgres_format::SparseFile;
@@ -28,7 +29,6 @@ use crate::huge_pages::HugePages;
 use crate::ignored_settings::{IgnoredSettings, list_user_assignments};
 use crate::installation::Installations;
 use crate::isolation::PortAllocator;
-use crate::local_versions::{LocalPageService, VersionRegistry};
 use crate::metrics::Metrics;
 use crate::postmaster::Postmaster;
 use crate::server::{Server, SharedServerGuard, hold_direct_logins};
@@ -142,7 +142,8 @@ impl ServerFactory {
             && let Some(snapshot) = self.local_versions.find_snapshot(&branch_record, state_lsn).await
         {
             let service =
-                LocalPageService::bind(context, route_table, &self.metrics, &shared, snapshot, read_lsn).await;
+                LocalPageService::bind(context, route_table, &self.metrics.local_versions, &shared, snapshot, read_lsn)
+                    .await;
             local_service = service.inspect_err(|error| tracing::warn!(%error, "the local versions are not used")).ok();
         }
         let limits = match local_service.is_some() && !is_standby {

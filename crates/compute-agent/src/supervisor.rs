@@ -4,6 +4,7 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use branchline_local_versions::LocalVersions;
 use branchline_metadata::records::{ComputeRecord, ComputeState, ComputeStatusRecord, ReaderPinRecord};
 use branchline_rpc::calls::agent::{FindStorageFault, PromoteStandby, StopCompute, StopProgress};
 use branchline_types::{Error, Result};
@@ -13,7 +14,6 @@ use tokio::time::{sleep, timeout};
 
 use crate::cluster_client::ClusterClient;
 use crate::compute::{Compute, StandbyRequest};
-use crate::local_versions::LocalVersions;
 use crate::monitor::monitor_primary;
 use crate::owner_role::wait_for_stale_login;
 use crate::primary::Primary;

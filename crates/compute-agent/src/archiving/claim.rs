@@ -3,9 +3,8 @@
 //! The command of a paused host continues later, so a claim that is no longer renewed proves nothing. Another server takes
 //! it once the claim's host shows that the command has ended, and without that evidence only after a long timeout.
 
-use std::collections::HashSet;
+use std::collections::BTreeSet;
 use std::io::ErrorKind;
-use std::sync::Arc;
 use std::time::Duration;
 
 use branchline_metadata::Transaction;
@@ -25,13 +24,10 @@ const MAX_EXPIRY_TIMEOUT: Duration = super::ATTEMPT_TIMEOUT.saturating_add(Durat
 const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// The `ArchiverClaim::owner` of each server of this agent that may be running its command.
-#[derive(Default)]
-pub struct ActiveArchivers(Mutex<HashSet<u64>>);
+static ACTIVE_OWNERS: Mutex<BTreeSet<u64>> = Mutex::new(BTreeSet::new());
 
-impl ActiveArchivers {
-    pub fn has_attempt(&self, HasArchiveAttempt { owner }: HasArchiveAttempt) -> bool {
-        self.0.lock().contains(&owner)
-    }
+pub fn has_archive_attempt(HasArchiveAttempt { owner }: HasArchiveAttempt) -> bool {
+    ACTIVE_OWNERS.lock().contains(&owner)
 }
 
 /// Another server's claim.
@@ -44,7 +40,6 @@ struct Observation {
 pub struct ClaimHolder {
     id: u64,
     context: NodeContext,
-    active_archivers: Arc<ActiveArchivers>,
     observation: Mutex<Option<Observation>>,
 }
 
@@ -55,8 +50,8 @@ impl Drop for ClaimHolder {
 }
 
 impl ClaimHolder {
-    pub fn new(context: NodeContext, active_archivers: Arc<ActiveArchivers>) -> Self {
-        Self { id: rand::random(), context, active_archivers, observation: Mutex::default() }
+    pub fn new(context: NodeContext) -> Self {
+        Self { id: rand::random(), context, observation: Mutex::default() }
     }
 
     pub fn may_claim(&self, current: Option<&ArchiverClaim>) -> bool {
@@ -97,7 +92,7 @@ impl ClaimHolder {
     pub fn update_claim(&self, claim: &mut Option<ArchiverClaim>, is_needed: bool) {
         claim.take_if(|claim| claim.owner == self.id);
         if is_needed {
-            self.active_archivers.0.lock().insert(self.id);
+            ACTIVE_OWNERS.lock().insert(self.id);
             let node = self.context.name.clone();
             *claim = Some(ArchiverClaim { owner: self.id, version: rand::random(), node });
         }
@@ -105,7 +100,7 @@ impl ClaimHolder {
 
     /// Lets others take a claim that this server cannot release in etcd.
     pub fn report_end_of_attempt(&self) {
-        self.active_archivers.0.lock().remove(&self.id);
+        ACTIVE_OWNERS.lock().remove(&self.id);
     }
 
     /// Returns false if another server has taken the claim.

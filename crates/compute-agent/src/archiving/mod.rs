@@ -24,8 +24,8 @@ use rustix::process::Signal;
 use tokio::sync::{Mutex, watch};
 use tokio::time::{Instant, sleep};
 
-pub use self::claim::ActiveArchivers;
 use self::claim::ClaimHolder;
+pub use self::claim::has_archive_attempt;
 pub use self::command_processes::ArchiverProcess;
 use self::schedule::{LogPart, Schedule};
 pub use self::timelines::{allocate_timeline, configure_promotion, format_history_path};
@@ -111,7 +111,7 @@ impl ArchiveQueue {
             branch: server.get_routing()?.branch,
             timeline,
             state: Mutex::default(),
-            claim_holder: ClaimHolder::new(cluster.context.clone(), cluster.active_archivers.clone()),
+            claim_holder: ClaimHolder::new(cluster.context.clone()),
             has_backlog: AtomicBool::new(false),
             needs_new_timeline: watch::Sender::new(false),
             shutdown_deadline: OnceLock::new(),

@@ -3,10 +3,11 @@
 mod catalog;
 mod encoding;
 mod publisher;
+mod source;
 mod streams;
 mod warmer;
 mod window;
 
-pub use self::catalog::{find_latest_publication, load_latest_keys};
 pub use self::publisher::HotSetPublisher;
+pub use self::source::PublishedHotSets;
 pub use self::warmer::{Warmer, WarmingLimits, WarmingService};

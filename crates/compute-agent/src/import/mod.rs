@@ -1,53 +1,31 @@
-//! Imports a running stock PostgreSQL server: a base backup becomes a root branch's first state, and the server's WAL
-//! becomes that branch's log.
-//!
-//! The backup's files change while they are copied, so its pages can be torn or newer than its start LSN. The source
-//! logs a full image at each page's first change during a backup, so every version from the backup's end is right, as
-//! in stock recovery. No earlier version is ever read: the database has no name until the cutover, and its history
-//! starts there.
+//! Serves a controller's calls about an import, which `branchline_import` runs.
 
-mod access_rules;
-mod closed_databases;
-mod connection;
-mod copy;
-mod dependencies;
-mod follow;
-mod record;
 mod repair;
-mod source;
 
-use std::collections::HashMap;
-use std::convert::Infallible;
 use std::sync::Arc;
-use std::time::Duration;
 
 use axum::Router;
-use branchline_metadata::Transaction;
-use branchline_metadata::records::{DatabaseRecord, FollowState, ImportRecord, ImportState, LogRecord};
-use branchline_postgres_format::SegmentSize;
+use branchline_import::{find_cutover_lsn, inspect_source, list_dependencies, read_access_rules};
+use branchline_metadata::records::ImportRecord;
 use branchline_rpc::RpcRouter;
 use branchline_rpc::calls::import::*;
-use branchline_types::{Error, Lsn, Result};
-use tokio_util::task::AbortOnDropHandle;
-use tracing::Instrument;
+use branchline_types::{Result, Secret};
+use postgres_protocol::escape::{escape_identifier, escape_literal};
 
-use self::connection::{SourceConnection, is_source_running};
-use self::record::Import;
+use crate::admin::AdminSessions;
 use crate::agent::Agent;
-use crate::cluster_client::ClusterClient;
-
-const RETRY_INTERVAL: Duration = Duration::from_millis(500);
+use crate::dependencies::build_library_query;
 
 pub fn build_routes(agent: &Arc<Agent>) -> Router {
     RpcRouter::new(agent.clone())
         .isolate_panics()
-        .add_handler(|_, InspectSource { uri }| async move { source::inspect_source(&uri).await })
-        .add_handler(|_, ReadAccessRules { uri }| async move {
-            access_rules::read_access_rules(&mut SourceConnection::connect(&uri).await?).await
-        })
-        .add_handler(|_, ListDependencies { uri }| async move { dependencies::list_dependencies(&uri).await })
+        .add_handler(|_, InspectSource { uri }| async move { inspect_source(&uri).await })
+        .add_handler(|_, ReadAccessRules { uri }| async move { read_access_rules(&uri).await })
+        .add_handler(
+            |_, ListDependencies { uri }| async move { list_dependencies(&uri, &build_library_query(0)).await },
+        )
         .add_handler(|agent, FindCutoverLsn { name, is_forced }| async move {
-            source::find_cutover_lsn(&agent.cluster, &name, is_forced).await
+            find_cutover_lsn(&agent.cluster, &name, is_forced).await
         })
         .add_handler(|agent, RepairImport { name, skips_locked_objects }| async move {
             let import = agent.cluster.records.metadata.get_required::<ImportRecord>(&name).await?;
@@ -55,98 +33,14 @@ pub fn build_routes(agent: &Arc<Agent>) -> Router {
                 .await
         })
         .add_handler(|agent, SetRolePassword { branch, role, password }| async move {
-            source::set_role_password(&agent.get_primary(branch).await?.server.admin, &role, &password).await
+            set_role_password(&agent.get_primary(branch).await?.server.admin, &role, &password).await
         })
         .into_routes(&agent.cluster.context.cluster_secret)
 }
 
-/// Runs each import that names this node, for as long as its record exists.
-pub async fn follow_imports(cluster: &Arc<ClusterClient>) -> Result<Infallible> {
-    let records = cluster.context.metadata.watch_table::<ImportRecord>().await?;
-    let mut changes = records.subscribe_changes();
-    let mut tasks = HashMap::new();
-    loop {
-        changes.recv().await;
-        let mut previous_tasks = std::mem::take(&mut tasks);
-        for record in records.list_records(&()).into_iter().filter(|record| record.node == cluster.context.name) {
-            let start_task = || {
-                let ImportRecord { name, branch, source_uri, .. } = record.value.clone();
-                let span = tracing::info_span!("import", name);
-                let import = Import { cluster: cluster.clone(), records: records.clone(), name, branch, source_uri };
-                AbortOnDropHandle::new(tokio::spawn(import.run_to_end(record.state.clone()).instrument(span)))
-            };
-            tasks.insert(record.branch, previous_tasks.remove(&record.branch).unwrap_or_else(start_task));
-        }
-    }
-}
-
-impl Import {
-    async fn run_to_end(self, state: ImportState) {
-        let result = match state {
-            ImportState::Pending => self.copy_and_follow().await,
-            ImportState::Copying { .. } => Err(Error::internal("the compute agent restarted during the copy")),
-            ImportState::Following(state) => self.follow_until_cutover(None, state).await,
-            ImportState::Finished { .. } | ImportState::Failed { .. } => return,
-        };
-        let state = result.map_or_else(
-            |error| ImportState::Failed { message: error.message },
-            |end_lsn| ImportState::Finished { end_lsn },
-        );
-        tracing::info!(?state, "the import ended");
-        while self.update_state(state.clone()).await.is_err() {
-            tokio::time::sleep(RETRY_INTERVAL).await;
-        }
-    }
-
-    async fn copy_and_follow(&self) -> Result<Lsn> {
-        self.update_state(ImportState::Copying { copied_bytes: 0, total_bytes: 0 }).await?;
-        let mut connection = SourceConnection::connect_for_replication(&self.source_uri).await?;
-        let slot = follow::reserve_wal(&mut connection).await?;
-        let metadata = &self.cluster.context.metadata;
-        let segment_bytes =
-            metadata.get_required::<DatabaseRecord>(&self.branch.get_database()).await?.wal_segment_bytes;
-        let backup = copy::copy_base_backup(self, &mut connection, SegmentSize::new(segment_bytes)?).await?;
-
-        let current = self.load_record().await?;
-        let record = ImportRecord {
-            state: ImportState::Following(backup.state.clone()),
-            unlogged_relation_count: backup.unlogged_relation_count,
-            ..current.value.clone()
-        };
-        let log = LogRecord::new(self.branch, backup.start, segment_bytes, backup.start.commit_time);
-        let transaction = Transaction::new().require_unchanged(&current).put_record(&record).put_record(&log);
-        metadata.commit_transaction(transaction).await?.ok_or_else(|| Error::fenced("the import was canceled"))?;
-        self.follow_until_cutover(Some((connection, slot)), backup.state).await
-    }
-
-    /// Reconnects after each failure that may be temporary. It fails if the source has deleted the next WAL meanwhile.
-    async fn follow_until_cutover(
-        &self,
-        mut stream: Option<(SourceConnection, String)>,
-        mut state: FollowState,
-    ) -> Result<Lsn> {
-        loop {
-            let follow_connection = async {
-                let (connection, slot) = match stream.take() {
-                    Some(stream) => stream,
-                    None if self.is_cutover_reached(&state) => return Ok(()),
-                    None => {
-                        let mut connection = source::reconnect_to_source(&self.source_uri, &state).await?;
-                        let slot = follow::reserve_wal(&mut connection).await?;
-                        (connection, slot)
-                    }
-                };
-                follow::follow_wal(self, connection, &slot, &mut state).await
-            };
-            match follow_connection.await {
-                Err(error) if error.is_retryable() => state.connection_error = Some(error.message),
-                result => return result.map(|()| state.imported_lsn),
-            }
-            if state.is_source_shut_down && is_source_running(&self.source_uri).await {
-                state.is_source_shut_down = false;
-            }
-            self.report_progress(ImportState::Following(state.clone())).await;
-            tokio::time::sleep(RETRY_INTERVAL).await;
-        }
-    }
+/// Gives the role a SCRAM verifier, which gateways need and which the source may lack.
+async fn set_role_password(admin: &AdminSessions, role: &str, password: &Secret) -> Result<()> {
+    let verifier = postgres_protocol::password::scram_sha_256(password.expose_value().as_bytes());
+    let statement = format!("ALTER ROLE {} PASSWORD {}", escape_identifier(role), escape_literal(&verifier));
+    admin.execute_statements(&statement).await
 }

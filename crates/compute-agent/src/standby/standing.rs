@@ -8,6 +8,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use branchline_compute_shared::SharedServer;
+use branchline_local_versions::LocalVersions;
 use branchline_metadata::Transaction;
 use branchline_metadata::records::{ComputeState, ReaderPinRecord};
 use branchline_page_protocol::MAX_BATCH_PAGES;
@@ -20,7 +21,6 @@ use tokio_util::task::AbortOnDropHandle;
 
 use super::server::{LagMarker, Standby};
 use crate::blocking::run_blocking;
-use crate::local_versions::LocalVersions;
 use crate::server_factory::{ServerFactory, ServerSpec};
 use crate::status::StatusPublisher;
 

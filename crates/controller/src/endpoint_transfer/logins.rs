@@ -155,7 +155,11 @@ pub async fn check_role_matches(source: &BranchReader<'_>, target: BranchId, log
     )))
 }
 
-async fn list_ambiguous_names(source: &BranchReader<'_>, target: BranchId, logins: &Logins) -> Result<Vec<CatalogText>> {
+async fn list_ambiguous_names(
+    source: &BranchReader<'_>,
+    target: BranchId,
+    logins: &Logins,
+) -> Result<Vec<CatalogText>> {
     let replacement =
         ReplaceLogins { branch: target, logins: logins.clone(), source: Some(describe_source(source, target).await?) };
     call_server(source.controller, target, &ListAmbiguousRoles(replacement)).await

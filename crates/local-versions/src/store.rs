@@ -8,7 +8,7 @@ use branchline_postgres_format::Page;
 use branchline_types::{Error, Key, Lsn};
 use tokio::sync::SetOnce;
 
-use super::deletion::VersionDirectory;
+use crate::deletion::VersionDirectory;
 
 pub struct VersionStore {
     pub(super) pages: PartialStore,

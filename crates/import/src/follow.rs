@@ -12,9 +12,9 @@ use branchline_types::{ComputeId, Error, LogPosition, Lsn, Result, Timestamp};
 use bytes::{Buf, BufMut, Bytes};
 use tokio::sync::watch;
 
-use super::connection::{SourceConnection, build_protocol_error, parse_column};
-use super::record::{Import, PROGRESS_INTERVAL};
-use super::repair::{Repairs, collect_repairs};
+use crate::connection::{SourceConnection, build_protocol_error, parse_column};
+use crate::record::{Import, PROGRESS_INTERVAL};
+use crate::repair::{Repairs, collect_repairs};
 
 const MAX_UNCOMMITTED_BYTES: u64 = 32 << 20;
 const XLOG_FPI_FOR_HINT: u8 = 0xA0;

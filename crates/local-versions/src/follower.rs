@@ -4,8 +4,8 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
+use branchline_cluster_client::blocking::run_blocking;
 use branchline_log::{RecordBatch, Subscription};
-use branchline_node::NodeContext;
 use branchline_page_protocol::{MAX_BATCH_PAGES, ReadRequest};
 use branchline_page_server::{PartialStore, PartialWriter, Seeding};
 use branchline_types::{BranchId, Error, Key, Result, ShardFilter};
@@ -13,14 +13,11 @@ use futures::FutureExt;
 use tokio::sync::{SetOnce, mpsc, watch};
 use tokio::time::{Instant, interval, sleep, sleep_until, timeout};
 
-use super::cleanup::{Limits, RETENTION, run_cleanup};
-use super::deletion::VersionDirectory;
-use super::remote::RemoteReader;
-use super::store::{Progress, VersionStore};
-use crate::blocking::run_blocking;
-use crate::cluster_client::ClusterClient;
-use crate::directory::DirectoryAllocator;
-use crate::hot_set::{find_latest_publication, load_latest_keys};
+use crate::cleanup::{Limits, RETENTION, run_cleanup};
+use crate::deletion::VersionDirectory;
+use crate::remote::RemoteReader;
+use crate::store::{Progress, VersionStore};
+use crate::{HotSetSource, VersionHost};
 
 /// Images are read at the LSN that ingest has reached, so a seeding suspends ingest. It ends after this time if WAL waits.
 pub const MAX_SEEDING_TIME: Duration = Duration::from_millis(500);
@@ -30,45 +27,30 @@ const EVICTION_INTERVAL: Duration = Duration::from_secs(60);
 const RETRY_DELAY: Duration = Duration::from_secs(2);
 
 /// It never returns. A store that fails is replaced by an empty one.
-pub async fn maintain_versions(
-    cluster: Arc<ClusterClient>,
-    directories: Arc<DirectoryAllocator>,
-    branch: BranchId,
-    progress: watch::Sender<Progress>,
-) {
+pub async fn maintain_versions(host: Arc<VersionHost>, branch: BranchId, progress: watch::Sender<Progress>) {
     loop {
-        let Err(error) = run_store(&cluster, &directories, branch, &progress).await;
+        let Err(error) = run_store(&host, branch, &progress).await;
         tracing::warn!(%error, "discarding the local versions");
         progress.send_replace(Progress { hot_keys: Some(Arc::default()), ..Progress::default() });
         sleep(RETRY_DELAY).await;
     }
 }
 
-async fn run_store(
-    cluster: &ClusterClient,
-    directories: &DirectoryAllocator,
-    branch: BranchId,
-    progress: &watch::Sender<Progress>,
-) -> Result<Infallible> {
+async fn run_store(host: &VersionHost, branch: BranchId, progress: &watch::Sender<Progress>) -> Result<Infallible> {
+    let cluster = &host.cluster;
     let incarnation = cluster.log.get_incarnation(branch);
     let lsn = cluster.wait_for_committed_lsn(branch).await;
     let state = cluster.fetch_start_state(branch, lsn).await?;
     let get_limits = || Limits::from_cache_bytes(cluster.records.get_cache_bytes(branch).unwrap_or(0));
     let Limits { memory_mb, page_count, .. } = get_limits();
-    let directory = directories.create_directory()?;
-    let (pages, writer) =
-        PartialStore::create(&directory.get_data_path(), (branch, lsn), &state, memory_mb, page_count).await?;
+    let directory = VersionDirectory::create(&host.parent_directory)?;
+    let (pages, writer) = PartialStore::create(&directory.path, (branch, lsn), &state, memory_mb, page_count).await?;
     drop(state);
     let subscription = cluster.log.subscribe_records(branch, lsn, ShardFilter::ALL);
     if subscription.get_incarnation() != incarnation {
         return Err(Error::unavailable(format!("a forced recovery changed the log before ingest started at {lsn}")));
     }
-    let store = Arc::new(VersionStore {
-        pages,
-        incarnation,
-        damage: SetOnce::new(),
-        _directory: VersionDirectory::new(directory),
-    });
+    let store = Arc::new(VersionStore { pages, incarnation, damage: SetOnce::new(), _directory: directory });
     progress.send_modify(|progress| (progress.store, progress.ingested_lsn) = (Some(store.clone()), lsn));
     let credential = cluster.routes.require_generation(cluster.context.issue_node_credential(), branch.get_database());
     let follower = Follower {
@@ -83,19 +65,19 @@ async fn run_store(
     tokio::select! {
         result = follower.follow_branch(writer, hot_sets, get_limits) => result,
         result = run_cleanup(&store.pages, get_limits, || progress.borrow().ingested_lsn) => result,
-        never = poll_hot_sets(&cluster.context, branch, hot_set_sender) => match never {},
+        never = poll_hot_sets(&*host.hot_sets, branch, hot_set_sender) => match never {},
         error = store.damage.wait() => Err(error.clone()),
     }
 }
 
 /// Sends the current hot set, and then each new one.
-async fn poll_hot_sets(context: &NodeContext, branch: BranchId, sender: mpsc::Sender<Vec<Key>>) -> Infallible {
+async fn poll_hot_sets(source: &dyn HotSetSource, branch: BranchId, sender: mpsc::Sender<Vec<Key>>) -> Infallible {
     let mut sent_publication = None;
     loop {
         if let Ok(permit) = sender.reserve().await
-            && let Ok(publication) = find_latest_publication(context, branch).await
+            && let Ok(publication) = source.find_latest_publication(branch).await
             && sent_publication != Some(publication)
-            && let Ok(keys) = load_latest_keys(context, branch).await
+            && let Ok(keys) = source.load_latest_keys(branch).await
         {
             sent_publication = Some(publication);
             permit.send(keys);

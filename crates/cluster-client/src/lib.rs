@@ -1,5 +1,9 @@
-//! The agent's clients of other nodes: etcd, log servers, page servers and other agents.
+//! A compute agent's clients of other nodes: etcd, log servers, page servers and other agents.
 
+pub mod blocking;
+mod page_server_pings;
+pub mod records;
+pub mod routes;
 mod state_timeouts;
 
 use std::sync::Arc;
@@ -15,10 +19,9 @@ use branchline_rpc::calls::swap_timeouts::CALL_TIMEOUT;
 use branchline_types::{BranchId, DatabaseId, Error, Generation, Lsn, Result, ResultExt};
 use tokio::time::{sleep, timeout};
 
-use self::state_timeouts::StateTimeouts;
-use crate::archiving::ActiveArchivers;
 use crate::records::Records;
 use crate::routes::RouteTable;
+use crate::state_timeouts::StateTimeouts;
 
 const PRIMARY_RETRY_DELAY: Duration = Duration::from_millis(500);
 const WATCH_TIMEOUT: Duration = Duration::from_secs(10);
@@ -28,7 +31,6 @@ pub struct ClusterClient {
     pub log: LogClient,
     pub records: Records,
     pub routes: RouteTable,
-    pub active_archivers: Arc<ActiveArchivers>,
     state_timeouts: Arc<StateTimeouts>,
 }
 
@@ -37,7 +39,7 @@ impl ClusterClient {
         let log = LogClient::start(&context).await?;
         let routes = RouteTable::new(context.metadata.watch_table().await?, log.get_nodes().clone());
         let records = Records::watch_tables(&context.metadata, log.get_nodes().clone()).await?;
-        Ok(Self { context, log, records, routes, active_archivers: Arc::default(), state_timeouts: Arc::default() })
+        Ok(Self { context, log, records, routes, state_timeouts: Arc::default() })
     }
 
     /// Returns the lowest generation in the current shard map, once the cache has that map.

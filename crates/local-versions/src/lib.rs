@@ -12,27 +12,46 @@ mod service;
 mod store;
 
 use std::collections::HashMap;
+use std::path::PathBuf;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
+use async_trait::async_trait;
+use branchline_cluster_client::ClusterClient;
 use branchline_metadata::records::{BranchRecord, LogRecord};
-use branchline_types::{BranchId, Lsn};
+use branchline_types::{BranchId, Key, Lsn, Result};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::timeout;
 use tokio_util::task::AbortOnDropHandle;
 use tracing::Instrument;
 
-pub use self::service::LocalPageService;
-use self::store::{Progress, Snapshot};
-use crate::cluster_client::ClusterClient;
-use crate::directory::DirectoryAllocator;
+pub use crate::service::{LocalPageService, ReadCounters};
+pub use crate::store::{Progress, Snapshot};
 
 /// A start waits this long for ingest, which a seeding suspends.
 const INGEST_TIMEOUT: Duration = follower::MAX_SEEDING_TIME.saturating_mul(2);
 const SAMPLE_PAGE_COUNT: usize = 32;
 /// A server reads from the page servers directly unless one sampled page in this many is local.
 const MIN_HIT_DIVISOR: usize = 4;
+
+/// Tells which of a branch's pages are hot.
+#[async_trait]
+pub trait HotSetSource: Send + Sync {
+    /// Returns a value that changes whenever the branch publishes a hot set.
+    async fn find_latest_publication(&self, branch: BranchId) -> Result<Option<(Lsn, u64)>>;
+
+    /// Returns the pages of the latest hot set, hottest first.
+    async fn load_latest_keys(&self, branch: BranchId) -> Result<Vec<Key>>;
+}
+
+/// What the versions of all branches on a host use.
+pub struct VersionHost {
+    pub cluster: Arc<ClusterClient>,
+    pub hot_sets: Box<dyn HotSetSource>,
+    /// Each store creates a directory in it. The caller deletes those that a crash leaves.
+    pub parent_directory: PathBuf,
+}
 
 /// It follows the branch's log and hot sets until it is dropped.
 pub struct LocalVersions {
@@ -50,14 +69,13 @@ impl LocalVersions {
 }
 
 pub struct VersionRegistry {
-    cluster: Arc<ClusterClient>,
-    directories: Arc<DirectoryAllocator>,
+    host: Arc<VersionHost>,
     entries: Mutex<HashMap<BranchId, Weak<LocalVersions>>>,
 }
 
 impl VersionRegistry {
-    pub fn new(cluster: Arc<ClusterClient>, directories: Arc<DirectoryAllocator>) -> Self {
-        Self { cluster, directories, entries: Mutex::default() }
+    pub fn new(host: VersionHost) -> Self {
+        Self { host: Arc::new(host), entries: Mutex::default() }
     }
 
     /// Returns the branch's versions on this host, and starts them if nobody holds any.
@@ -66,7 +84,7 @@ impl VersionRegistry {
         entries.retain(|_, versions| versions.strong_count() > 0);
         entries.get(&branch).and_then(Weak::upgrade).unwrap_or_else(|| {
             let (sender, progress) = watch::channel(Progress::default());
-            let task = follower::maintain_versions(self.cluster.clone(), self.directories.clone(), branch, sender);
+            let task = follower::maintain_versions(self.host.clone(), branch, sender);
             let task = tokio::spawn(task.instrument(tracing::info_span!("local_versions", %branch)));
             let versions = Arc::new(LocalVersions { progress, _task: AbortOnDropHandle::new(task) });
             entries.insert(branch, Arc::downgrade(&versions));
@@ -81,7 +99,7 @@ impl VersionRegistry {
         let versions = self.entries.lock().get(&followed_branch)?.upgrade()?;
         let hot_keys = versions.progress.borrow().hot_keys.clone().filter(|keys| !keys.is_empty())?;
         // The follower learns of a forced recovery from a cache, which can lag.
-        let load_log = self.cluster.context.metadata.get_required::<LogRecord>(&followed_branch);
+        let load_log = self.host.cluster.context.metadata.get_required::<LogRecord>(&followed_branch);
         let (snapshot, log) = tokio::join!(versions.open_snapshot(lsn), load_log);
         let incarnation = log.ok()?.incarnation;
         let snapshot = snapshot.filter(|snapshot| snapshot.store.incarnation == incarnation)?;

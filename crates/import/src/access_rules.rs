@@ -1,9 +1,9 @@
 //! Reads the source's `pg_hba.conf`, with its included files, as access rules. The controller validates the result.
 
-use branchline_types::{Error, Result};
+use branchline_types::{Error, Result, Secret};
 use serde::Deserialize;
 
-use super::connection::{SourceConnection, parse_column};
+use crate::connection::{SourceConnection, parse_column};
 
 /// The view omits quotes, so a name that is also a keyword is ambiguous if its file, or a file of names that it refers to
 /// with `@`, quotes it anywhere. PostgreSQL nests such files at most 10 deep. Words and paths are in the
@@ -42,7 +42,8 @@ struct SourceRule {
     is_ambiguous: bool,
 }
 
-pub async fn read_access_rules(connection: &mut SourceConnection) -> Result<String> {
+pub async fn read_access_rules(uri: &Secret) -> Result<String> {
+    let connection = &mut SourceConnection::connect(uri).await?;
     let rows = connection.run_command(RULES_QUERY).await?;
     let parse_rule = |row| serde_json::from_str(&parse_column::<String>(Some(row), 0)?).map_err(Error::internal);
     rows.iter().map(|row| format_rule(parse_rule(row)?)).collect()

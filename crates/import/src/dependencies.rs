@@ -5,16 +5,16 @@ use std::collections::{BTreeMap, BTreeSet};
 use branchline_types::dependencies::{Dependency, Requirement};
 use branchline_types::{Result, Secret};
 
-use super::closed_databases;
-use super::connection::{ConnectionKind, SourceConnection, build_protocol_error, parse_source_uri};
-use crate::dependencies::build_library_query;
+use crate::closed_databases;
+use crate::connection::{ConnectionKind, SourceConnection, build_protocol_error, parse_source_uri};
 
 /// A connection limit of -2 marks a database whose `DROP DATABASE` was interrupted. OID 4 is the `template0` of `initdb`.
 const DATABASES_QUERY: &str = "SELECT oid, datname, datallowconn, datcollate, datctype FROM pg_database \
     WHERE (datallowconn OR oid <> 4) AND datconnlimit <> -2";
 
 /// Lists each dependency once, with no collation version, and with the default `dynamic_library_path`.
-pub async fn list_dependencies(uri: &Secret) -> Result<Vec<Requirement>> {
+/// `library_query` lists the libraries of one database.
+pub async fn list_dependencies(uri: &Secret, library_query: &str) -> Result<Vec<Requirement>> {
     let list_databases = || async { SourceConnection::connect(uri).await?.run_command(DATABASES_QUERY).await };
     let mut pending_rows = list_databases().await?;
     let mut inspected_oids = BTreeSet::new();
@@ -32,7 +32,7 @@ pub async fn list_dependencies(uri: &Secret) -> Result<Vec<Requirement>> {
                 return closed_databases::list_libraries(uri, oid).await;
             }
             let mut connection = SourceConnection::connect_with(config.dbname(database), ConnectionKind::Sql).await?;
-            Ok(connection.run_command(&build_library_query(0)).await?.concat())
+            Ok(connection.run_command(library_query).await?.concat())
         };
         let libraries = match list_libraries.await {
             Ok(libraries) => libraries.into_iter(),

@@ -3,13 +3,12 @@
 use std::collections::{BTreeMap, HashMap};
 use std::time::{Duration, Instant};
 
+use branchline_cluster_client::routes::RouteTable;
 use branchline_page_protocol::{PageConnection, READ_TIMEOUT, ReadRequest};
 use branchline_postgres_format::Page;
 use branchline_types::{Error, Lsn, Result};
 use branchline_wire::Credential;
 use parking_lot::Mutex;
-
-use crate::routes::RouteTable;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 

@@ -9,6 +9,7 @@ use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
+use branchline_cluster_client::routes::RouteTable;
 use branchline_compute_shared::SharedServer;
 use branchline_node::NodeContext;
 use branchline_page_protocol::{
@@ -24,17 +25,21 @@ use tokio::runtime::Handle;
 use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
 
-use super::demand::{DemandMonitor, DemandTime};
-use super::remote::{PageImage, RemoteReader};
-use super::store::Snapshot;
-use crate::metrics::Metrics;
-use crate::routes::RouteTable;
+use crate::demand::{DemandMonitor, DemandTime};
+use crate::remote::{PageImage, RemoteReader};
+use crate::store::Snapshot;
 
 /// The local versions also hold pages that are newer or older than the hot set that the server loads.
 const LIFETIME_AFTER_WARMING: Duration = Duration::from_secs(30);
 /// After the routes have changed, this long is left for the requests in flight.
 const CLOSING_DELAY: Duration = Duration::from_secs(1);
 const WRITE_TIMEOUT: Duration = Duration::from_secs(60);
+
+/// The metrics of all services on a host.
+pub struct ReadCounters {
+    pub local_pages: Counter,
+    pub forwarded_pages: Counter,
+}
 
 pub struct LocalPageService {
     listener: TcpListener,
@@ -62,7 +67,7 @@ impl LocalPageService {
     pub async fn bind(
         context: &NodeContext,
         routes: &RouteTable,
-        metrics: &Metrics,
+        counters: &ReadCounters,
         server: &Arc<SharedServer>,
         snapshot: Snapshot,
         start_lsn: Lsn,
@@ -82,8 +87,8 @@ impl LocalPageService {
             snapshot,
             start_lsn,
             remote: RemoteReader::new(routes.clone(), credential),
-            local_pages: metrics.local_version_reads.clone(),
-            forwarded_pages: metrics.local_version_misses.clone(),
+            local_pages: counters.local_pages.clone(),
+            forwarded_pages: counters.forwarded_pages.clone(),
             page_counts: Default::default(),
             demand_time: DemandTime::default(),
             lifetime: CancellationToken::new(),

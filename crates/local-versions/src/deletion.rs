@@ -6,12 +6,11 @@
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
+use branchline_cluster_client::blocking::run_blocking;
+use branchline_types::Result;
 use tokio::fs::File;
 use tokio::time::sleep;
 use walkdir::WalkDir;
-
-use crate::blocking::run_blocking;
-use crate::directory::ServerDirectory;
 
 const MIN_BYTES_PER_SECOND: u64 = 8 << 20;
 const MAX_STEP_BYTES: u64 = 4 << 20;
@@ -19,11 +18,13 @@ const MAX_STEP_BYTES: u64 = 4 << 20;
 const MAX_DELETION_SECONDS: u64 = 300;
 
 /// Deleted gradually on drop.
-pub struct VersionDirectory(Option<ServerDirectory>);
+pub struct VersionDirectory {
+    pub path: PathBuf,
+}
 
 impl VersionDirectory {
-    pub fn new(directory: ServerDirectory) -> Self {
-        Self(Some(directory))
+    pub fn create(parent: &Path) -> Result<Self> {
+        Ok(Self { path: tempfile::Builder::new().prefix("versions-").tempdir_in(parent)?.keep() })
     }
 }
 
@@ -32,9 +33,8 @@ fn list_file_sizes(path: &Path) -> Vec<(PathBuf, u64)> {
     files.filter_map(|entry| Some((entry.path().to_owned(), entry.metadata().ok()?.len()))).collect()
 }
 
-/// Truncates the files. Dropping `directory` then deletes them, with whatever an error has left.
-async fn delete_files(directory: ServerDirectory) {
-    let path = directory.get_data_path();
+async fn delete_files(directory: PathBuf) {
+    let path = directory.clone();
     let files = run_blocking(move || Ok(list_file_sizes(&path))).await.unwrap_or_default();
     let total_bytes: u64 = files.iter().map(|(_, byte_count)| byte_count).sum();
     let bytes_per_second = MIN_BYTES_PER_SECOND.max(total_bytes / MAX_DELETION_SECONDS);
@@ -47,10 +47,13 @@ async fn delete_files(directory: ServerDirectory) {
             file.set_len(byte_count).await.ok();
         }
     }
+    if let Err(error) = tokio::fs::remove_dir_all(&directory).await {
+        tracing::warn!(path = %directory.display(), %error, "a directory of local versions was not deleted");
+    }
 }
 
 impl Drop for VersionDirectory {
     fn drop(&mut self) {
-        tokio::spawn(delete_files(self.0.take().expect("only the drop takes the directory")));
+        tokio::spawn(delete_files(std::mem::take(&mut self.path)));
     }
 }

@@ -1,16 +1,14 @@
 //! Questions about the source server, and the login of the imported one.
 
+use branchline_cluster_client::ClusterClient;
 use branchline_metadata::records::{FollowState, ImportRecord, ImportState, POSTGRES_MAJOR_VERSION};
 use branchline_rpc::calls::import::SourceDescription;
 use branchline_types::{Error, Lsn, Result, Secret};
-use postgres_protocol::escape::{escape_identifier, escape_literal};
 
-use super::connection::{ConnectionKind, SourceConnection, is_source_running, parse_column, parse_source_uri};
-use super::follow::reserve_wal;
-use super::record::PROGRESS_INTERVAL;
-use super::repair::{check_imported_transactions, check_prepared_transactions};
-use crate::admin::AdminSessions;
-use crate::cluster_client::ClusterClient;
+use crate::connection::{ConnectionKind, SourceConnection, is_source_running, parse_column, parse_source_uri};
+use crate::follow::reserve_wal;
+use crate::record::PROGRESS_INTERVAL;
+use crate::repair::{check_imported_transactions, check_prepared_transactions};
 
 /// Refuses a source that cannot be imported, before anything is copied.
 pub async fn inspect_source(uri: &Secret) -> Result<SourceDescription> {
@@ -128,11 +126,4 @@ pub async fn find_cutover_lsn(cluster: &ClusterClient, name: &String, is_forced:
             state.imported_lsn
         ))),
     }
-}
-
-/// Gives the role a SCRAM verifier, which gateways need and which the source may lack.
-pub async fn set_role_password(admin: &AdminSessions, role: &str, password: &Secret) -> Result<()> {
-    let verifier = postgres_protocol::password::scram_sha_256(password.expose_value().as_bytes());
-    let statement = format!("ALTER ROLE {} PASSWORD {}", escape_identifier(role), escape_literal(&verifier));
-    admin.execute_statements(&statement).await
 }

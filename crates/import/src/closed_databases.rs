@@ -9,7 +9,7 @@ use branchline_postgres_format::{ByteReader, FIRST_NORMAL_XID, Oid, PageHeader, 
 use branchline_types::{PAGE_SIZE, Result, Secret};
 use tokio::time::timeout;
 
-use super::connection::{SourceConnection, build_protocol_error, parse_column};
+use crate::connection::{SourceConnection, build_protocol_error, parse_column};
 
 const PG_PROC_OID: Oid = 1255;
 const C_LANGUAGE_OID: Oid = 13;

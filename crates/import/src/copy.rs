@@ -4,18 +4,19 @@
 use std::io::Read;
 use std::time::Instant;
 
+use branchline_cluster_client::blocking::run_blocking;
 use branchline_metadata::records::{FollowState, ImportState};
 use branchline_page_protocol::{ImportId, Importer, TIMELINE_HISTORY_PATH};
-use branchline_postgres_format::{CONTROL_FILE_PATH, ControlFile, RelationPath, SegmentSize, WalDecoder};
+use branchline_postgres_format::{
+    CONTROL_FILE_PATH, ControlFile, RelationPath, SegmentSize, TimelineHistory, WalDecoder,
+};
 use branchline_types::{Error, Fork, LogPosition, Lsn, PAGE_SIZE, Result};
 use bytes::{Buf, Bytes};
 use tokio::sync::mpsc;
 
-use super::connection::{SourceConnection, build_protocol_error, parse_column};
-use super::record::{Import, PROGRESS_INTERVAL};
-use super::source;
-use crate::archiving::format_history_path;
-use crate::blocking::run_blocking;
+use crate::connection::{SourceConnection, build_protocol_error, parse_column};
+use crate::record::{Import, PROGRESS_INTERVAL};
+use crate::source;
 
 /// The source sends chunks of 32 kB, so at most 8 MB wait for the page servers.
 const MAX_QUEUED_CHUNKS: usize = 256;
@@ -78,7 +79,7 @@ pub async fn copy_base_backup(
     // The source reports wrong checksums only now, so nothing is published earlier.
     let end_lsn = parse_column(connection.receive_rows().await?.first(), 0)?;
     // A base backup omits it, and without it no later timeline would lead back to the source's own backups.
-    let history_path = format_history_path(timeline);
+    let history_path = format!("pg_wal/{}", TimelineHistory::format_file_name(timeline));
     let query = format!("SELECT encode(pg_read_binary_file('{history_path}', true), 'hex')");
     let [history] = connection.query_row(&query).await?;
     let history = hex::decode(history).map_err(|_| build_protocol_error("its timeline history"))?;

@@ -3,11 +3,10 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use branchline_cluster_client::ClusterClient;
 use branchline_metadata::records::{FollowState, ImportRecord, ImportState};
 use branchline_metadata::{TableCache, Transaction, Versioned};
 use branchline_types::{BranchId, Error, Result, Secret};
-
-use crate::cluster_client::ClusterClient;
 
 pub const PROGRESS_INTERVAL: Duration = Duration::from_millis(250);
 
