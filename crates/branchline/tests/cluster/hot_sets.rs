@@ -3,8 +3,11 @@
 use branchline_local_cluster::Role;
 use branchline_metadata::records::{ComputeRecord, NodeRecord};
 use branchline_rpc::calls::agent::PublishServerState;
+use branchline_types::Timestamp;
 
 use crate::harness::{TIMEOUT, TestCluster};
+
+const TABLE_PAGE_COUNT: f64 = 4000.0;
 
 /// Takes the first step of a swap, and returns the pages that the running agents have published.
 async fn publish_hot_set(cluster: &TestCluster) -> f64 {
@@ -16,9 +19,7 @@ async fn publish_hot_set(cluster: &TestCluster) -> f64 {
     cluster.read_metric(Role::ComputeAgent, "branchline_published_hot_pages_total").await
 }
 
-#[tokio::test]
-async fn half_warm_server_keeps_the_complete_hot_set() {
-    const TABLE_PAGE_COUNT: f64 = 4000.0;
+async fn start_with_cached_table() -> TestCluster {
     let cluster = TestCluster::start().await;
     cluster.create_database("shop", &[]).await;
     let create_table = format!(
@@ -26,6 +27,28 @@ async fn half_warm_server_keeps_the_complete_hot_set() {
         SELECT repeat('x', 800) FROM generate_series(1, {TABLE_PAGE_COUNT}); SELECT count(*) FROM items"
     );
     cluster.run_sql("shop", &create_table).await;
+    cluster
+}
+
+#[tokio::test]
+async fn restore_loads_pages_that_were_read_after_the_last_commit() {
+    let cluster = start_with_cached_table().await;
+    cluster.run_sql("shop", "CREATE EXTENSION pg_buffercache; SELECT pg_buffercache_evict_relation('items')").await;
+    cluster.run_sql("shop", "SET branchline.run_task = evict_pages").await;
+    publish_hot_set(&cluster).await;
+    cluster.run_sql("shop", "CREATE TABLE last_commit ()").await;
+
+    cluster.run_sql("shop", "SELECT count(*), pg_logical_emit_message(false, 'test', '', true) FROM items").await;
+    publish_hot_set(&cluster).await;
+    let target = Timestamp::now().to_string();
+    cluster.run_json(&["restore", "shop", "--at", &target, "--name", "restored", "--max-warming-wait", "60s"]).await;
+    let warmed_page_count = cluster.read_metric(Role::ComputeAgent, "branchline_warmed_pages_total").await;
+    assert!(warmed_page_count >= TABLE_PAGE_COUNT, "warmed_page_count={warmed_page_count}");
+}
+
+#[tokio::test]
+async fn half_warm_server_keeps_the_complete_hot_set() {
+    let cluster = start_with_cached_table().await;
     assert!(publish_hot_set(&cluster).await >= TABLE_PAGE_COUNT);
 
     // The restarted agents take two slow requests to obtain the hot set, and the server runs meanwhile.

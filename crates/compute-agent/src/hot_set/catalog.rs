@@ -1,15 +1,14 @@
 //! A branch's published hot sets, as objects named `hot-sets/LSN` under the branch's prefix.
 //!
 //! Older hot sets are thinned, so their number grows with the logarithm of the history's length and one request lists
-//! them all. The time between two that remain is at most about half of their age.
+//! them all. Any target finds a hot set that was current at most a third of the target's age before it.
 
-use std::collections::HashSet;
 use std::time::Duration;
 
 use branchline_compute_shared::HotPage;
 use branchline_metadata::records::{BranchRecord, HorizonRecord};
 use branchline_node::NodeContext;
-use branchline_types::{BranchId, Error, Key, Lsn, Result};
+use branchline_types::{BranchId, Error, Key, Lsn, Result, Timestamp};
 use futures::TryStreamExt;
 use object_store::ObjectStoreExt;
 use object_store::path::Path;
@@ -23,6 +22,7 @@ const BUCKETS_PER_OCTAVE: u64 = 4;
 const MAX_ANCESTOR_COUNT: usize = 3;
 /// A swap waits for the hot set, and the object store's client would retry for minutes.
 const LISTING_TIMEOUT: Duration = Duration::from_secs(20);
+const UNIX_EPOCH: Timestamp = Timestamp(-946_684_800_000_000);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 struct Entry {
@@ -64,14 +64,23 @@ pub async fn load_latest_keys(context: &NodeContext, branch: BranchId) -> Result
     run_blocking(move || Ok(pages.iter().map(|page| page.key).collect())).await
 }
 
+/// A time target resolves to the LSN of the last commit before it, and reads change the hot set without a commit. So an
+/// entry with a higher LSN still precedes the target if it was published by `target_time`.
+fn find_last_entry_before(entries: &[Entry], target_lsn: Lsn, target_time: Option<Timestamp>) -> Option<&Entry> {
+    let target_seconds = target_time.map(|time| time.get_duration_since(UNIX_EPOCH).as_secs());
+    entries.iter().rfind(|entry| entry.lsn <= target_lsn || Some(entry.publication_time) <= target_seconds)
+}
+
 /// Returns the last hot set at or before `lsn` in the branch's history, hottest first. A later one could describe the
 /// very mistake that a restore undoes, so it is used only if there is no other.
 pub async fn load_hot_set(context: &NodeContext, branch: BranchId, lsn: Lsn, order: PageOrder) -> Result<Vec<HotPage>> {
     let record = context.metadata.get_required::<BranchRecord>(&branch).await?;
-    let ancestors = record.ancestry.iter().take(MAX_ANCESTOR_COUNT).map(|fork| (fork.branch, fork.position.lsn));
-    let listings = std::iter::once((branch, lsn)).chain(ancestors).map(|(branch, limit)| async move {
+    let mut fork_time = record.parent_time;
+    let forks = record.ancestry.iter().take(MAX_ANCESTOR_COUNT);
+    let ancestors = forks.map(|fork| (fork.branch, fork.position.lsn, fork_time.take()));
+    let listings = std::iter::once((branch, lsn, None)).chain(ancestors).map(|(branch, lsn, time)| async move {
         let entries = list_entries(context, branch).await?;
-        let earlier = entries.iter().rfind(|entry| entry.lsn <= limit);
+        let earlier = find_last_entry_before(&entries, lsn, time);
         let get_path = |entry: &Entry| get_object_path(branch, entry.lsn);
         Ok::<_, Error>((earlier.map(get_path), entries.first().map(get_path)))
     });
@@ -93,25 +102,24 @@ pub async fn delete_obsolete_hot_sets(context: &NodeContext, branch: BranchId) -
     Ok(())
 }
 
-/// Keeps the newest entry, and the oldest of each time bucket. Buckets double with age and nest, so the choice is stable.
+/// Keeps the first needed entry, and the last of each time bucket, which stayed current beyond the bucket's end. Buckets
+/// double with age and nest, so the choice is stable.
 fn select_obsolete_entries(entries: &[Entry], horizon: Lsn) -> Vec<Entry> {
-    let Some((newest, older)) = entries.split_last() else { return Vec::new() };
+    let Some(newest) = entries.last() else { return Vec::new() };
     let first_needed_index = entries.iter().rposition(|entry| entry.lsn <= horizon).unwrap_or(0);
-    let mut buckets = HashSet::new();
-    let mut is_first_of_bucket = |entry: &Entry| {
-        let age = Duration::from_secs(newest.publication_time.saturating_sub(entry.publication_time));
-        let width_exponent = (age.as_secs() / BUCKETS_PER_OCTAVE).max(1).ilog2();
-        buckets.insert((width_exponent, entry.publication_time >> width_exponent))
+    let is_replaced_within_bucket = |pair: &&[Entry]| {
+        let age_seconds = newest.publication_time.saturating_sub(pair[1].publication_time);
+        let width_exponent = (age_seconds / BUCKETS_PER_OCTAVE).max(1).ilog2();
+        pair[0].publication_time >> width_exponent == pair[1].publication_time >> width_exponent
     };
-    let entries = older.iter().enumerate();
-    entries
-        .filter(|(index, entry)| *index < first_needed_index || !is_first_of_bucket(entry))
-        .map(|(_, entry)| *entry)
-        .collect()
+    let thinned_entries = entries[first_needed_index + 1..].windows(2).filter(is_replaced_within_bucket);
+    entries[..first_needed_index].iter().copied().chain(thinned_entries.map(|pair| pair[0])).collect()
 }
 
 #[cfg(test)]
 mod tests {
+    use rand::prelude::*;
+
     use super::*;
 
     #[test]
@@ -130,6 +138,39 @@ mod tests {
             let age = now - pair[1].publication_time;
             assert!(gap <= 60 + age / 2, "gap={gap} at age={age}");
         }
+    }
+
+    #[test]
+    fn thinning_keeps_a_hot_set_that_was_current_shortly_before_each_target() {
+        for seed in 0..20 {
+            let mut random = StdRng::seed_from_u64(seed);
+            let (mut all_entries, mut entries, mut now) = (Vec::new(), Vec::new(), 0);
+            for index in 0..300 {
+                // A cache fills in a burst of publications, and its last hot set then stays current for long.
+                now += if random.random_ratio(1, 8) { random.random_range(60..100_000) } else { 2 };
+                all_entries.push(Entry { lsn: Lsn(index), publication_time: now });
+                entries.extend(all_entries.last());
+                let obsolete = select_obsolete_entries(&entries, Lsn::ZERO);
+                entries.retain(|entry| !obsolete.contains(entry));
+            }
+            assert!(entries.len() < 100, "entry_count={} with seed={seed}", entries.len());
+            for pair in all_entries.windows(2) {
+                let target_time = pair[1].publication_time - 1;
+                let selected = find_last_entry_before(&entries, pair[0].lsn, None).unwrap();
+                let replacement_time = all_entries[selected.lsn.0 as usize + 1].publication_time;
+                assert!(
+                    target_time.saturating_sub(replacement_time) <= (now - target_time) / 3,
+                    "target_time={target_time} gets {selected:?} at now={now} with seed={seed}"
+                );
+            }
+        }
+    }
+
+    #[test]
+    fn time_target_gets_a_hot_set_that_was_published_after_its_last_commit() {
+        let entries = [10, 20, 30].map(|lsn| Entry { lsn: Lsn(lsn), publication_time: lsn });
+        assert_eq!(find_last_entry_before(&entries, Lsn(15), None), Some(&entries[0]));
+        assert_eq!(find_last_entry_before(&entries, Lsn(15), Some("1970-01-01T00:00:29Z".parse().unwrap())), Some(&entries[1]));
     }
 
     #[test]

@@ -32,7 +32,7 @@ pub fn encode_hot_set(mut pages: impl Iterator<Item = HotPage>) -> Result<Vec<u8
     let get_run_id = |page: &HotPage| (page.read_level, page.key.get_relation_fork());
     let tiers = std::iter::repeat_with(|| pages.by_ref().take(TIER_PAGE_COUNT).collect::<Vec<_>>());
     for mut tier in tiers.take_while(|tier| !tier.is_empty()) {
-        tier.sort_unstable_by_key(|page| (page.read_level, page.key));
+        tier.sort_unstable_by_key(|page| (Reverse(page.read_level), page.key));
         for run in tier.chunk_by(|left, right| get_run_id(left) == get_run_id(right)) {
             let blocks = run.iter().map(|page| page.key.block);
             let differences = blocks.scan(0, |previous, block| Some(block - std::mem::replace(previous, block)));

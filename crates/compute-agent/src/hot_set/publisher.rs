@@ -86,15 +86,18 @@ impl HotSetPublisher<'_> {
             Publication { ranking: Arc::default(), page_count: self.warmer.get_progress().total_page_count };
         let mut interval = MIN_PUBLICATION_INTERVAL;
         let mut min_access_count = MIN_ACCESS_COUNT;
+        let mut checked_admission_count = self.shared.get_statistics().admission_count;
         loop {
             status.update_cache(|cache| cache.hot_page_count = published.page_count as u64);
-            sleep(interval).await;
+            let significant_count = MIN_ACCESS_COUNT.max((published.page_count / SIGNIFICANT_CHANGE_DIVISOR) as u64);
+            self.wait_for_admissions(checked_admission_count + significant_count, interval).await;
             let new_access_count = get_access_count().saturating_sub(checked_access_count);
             if new_access_count < min_access_count {
                 interval = MIN_PUBLICATION_INTERVAL;
                 continue;
             }
             checked_access_count += new_access_count;
+            checked_admission_count = self.shared.get_statistics().admission_count;
             // This check can fall inside a burst, so the next one needs only one access.
             min_access_count = if new_access_count >= MIN_ACCESS_COUNT { 1 } else { MIN_ACCESS_COUNT };
             interval = match self.publish_if_changed(&mut published).await {
@@ -102,9 +105,20 @@ impl HotSetPublisher<'_> {
                 Ok(false) => MAX_PUBLICATION_INTERVAL.min(interval * 2),
                 Err(error) => {
                     tracing::warn!(%error, "the hot set was not published");
-                    MAX_PUBLICATION_INTERVAL
+                    sleep(MAX_PUBLICATION_INTERVAL).await;
+                    MIN_PUBLICATION_INTERVAL
                 }
             };
+        }
+    }
+
+    /// A cache can fill within seconds, however long its contents were stable before.
+    async fn wait_for_admissions(&self, admission_count: u64, timeout: Duration) {
+        for _ in 0..timeout.as_secs() / MIN_PUBLICATION_INTERVAL.as_secs() {
+            sleep(MIN_PUBLICATION_INTERVAL).await;
+            if self.shared.get_statistics().admission_count >= admission_count {
+                return;
+            }
         }
     }
 

@@ -11,13 +11,14 @@ use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::Path;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicU8, AtomicU32};
+use std::sync::atomic::{AtomicU8, AtomicU32, AtomicU64};
 
 use branchline_postgres_format::{Page, compute_crc32c};
 use branchline_types::{Key, KeyKind, PAGE_SIZE, Result};
 use rustix::fs::{MemfdFlags, memfd_create};
 use zerocopy::FromBytes;
 
+use super::hot_set::is_inner_page;
 use super::last_written::RecentWrites;
 use crate::SharedServer;
 use crate::sync::{Lock, LockGuard};
@@ -58,6 +59,8 @@ pub(crate) struct CacheSet {
     clock_hand: AtomicU8,
     /// Counts the pages of long scans that found the set full.
     scan_page_count: AtomicU8,
+    /// One bit for each way, which is set if `is_inner_page` holds.
+    inner_ways: AtomicU32,
     usages: [AtomicU8; WAY_COUNT],
     /// Reads by the backends of read-only endpoints. All are halved when one overflows, so old reads lose weight.
     read_counts: [AtomicU8; WAY_COUNT],
@@ -129,6 +132,7 @@ pub(super) struct LockedSlot<'a> {
     way: Option<usize>,
     file: &'a File,
     set_offset: u64,
+    admission_count: &'a AtomicU64,
     _guard: LockGuard<'a>,
 }
 
@@ -171,12 +175,15 @@ impl LockedSlot<'_> {
     pub fn store_page(&mut self, page: &Page) {
         let way = *self.way.get_or_insert_with(|| {
             let way = self.set.choose_victim();
+            self.admission_count.fetch_add(1, Relaxed);
             self.set.tags[way].store(compute_tag(self.hash), Relaxed);
             self.set.usages[way].store(1, Relaxed);
             self.set.read_counts[way].store(0, Relaxed);
             self.set.keys[way].iter().zip(encode_key(self.key)).for_each(|(word, value)| word.store(value, Relaxed));
             way
         });
+        let other_inner_ways = self.set.inner_ways.load(Relaxed) & !(1 << way);
+        self.set.inner_ways.store(other_inner_ways | u32::from(is_inner_page(self.key, page)) << way, Relaxed);
         // Another backend can set a hint bit in `page` during the write. The next read then fetches the page again.
         self.set.checksums[way].store(compute_crc32c(page), Relaxed);
         if self.file.write_all_at(page, self.get_file_offset(way)).is_err() {
@@ -232,6 +239,7 @@ impl SharedServer {
             way: (0..WAY_COUNT).find(is_match),
             file: &self.cache_files.0[set_index % FILE_COUNT],
             set_offset: (set_index / FILE_COUNT) as u64 * CacheSet::BYTE_COUNT,
+            admission_count: &self.get_header().pages.counters.admission_count,
             _guard: guard,
         })
     }
@@ -253,8 +261,11 @@ impl SharedServer {
         })
     }
 
-    /// `visit` gets each key with its usage and its read count.
-    pub(super) fn visit_usages(&self, mut visit: impl FnMut(Key, u8, u8)) -> Result<()> {
-        self.scan_sets(|set, way, key| visit(key, set.usages[way].load(Relaxed), set.read_counts[way].load(Relaxed)))
+    /// `visit` gets each key with its usage, its read count and the result of `is_inner_page`.
+    pub(super) fn visit_usages(&self, mut visit: impl FnMut(Key, u8, u8, bool)) -> Result<()> {
+        self.scan_sets(|set, way, key| {
+            let is_inner = set.inner_ways.load(Relaxed) >> way & 1 == 1;
+            visit(key, set.usages[way].load(Relaxed), set.read_counts[way].load(Relaxed), is_inner);
+        })
     }
 }

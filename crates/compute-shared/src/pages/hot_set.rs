@@ -1,25 +1,39 @@
 //! Ranking of pages by use.
 //!
 //! The hottest pages stay in `shared_buffers`, are never read again, and so look cold to the page cache. A backend
-//! therefore lists the buffers in a file on request: for each, the five words of its key and its usage count. A CRC
-//! of the list follows.
+//! therefore lists the buffers in a file on request: a [`BufferedPage`] for each, and then a CRC of the list.
 
 use std::collections::BTreeMap;
 use std::io::Read;
 use std::path::Path;
 use std::{fs, io};
 
-use branchline_postgres_format::compute_crc32c;
-use branchline_types::{Key, RelationFork, Result, ResultExt};
+use branchline_postgres_format::{Packed, Page, PageHeader, compute_crc32c};
+use branchline_types::{Fork, Key, PAGE_SIZE, RelationFork, Result, ResultExt};
 use rustix::fs::{CWD, Mode, OFlags, ResolveFlags, openat2};
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
 use super::cache::{KeyWords, MAX_USAGE, decode_key, encode_key};
+use super::local_state::{BTREE_SPECIAL_OFFSET, MAX_BTREE_CYCLE_ID};
 use crate::SharedServer;
 
 const BUFFER_LIST_NAME: &str = "buffers";
 /// A fork stays in `shared_buffers` if at most one of this many pages does not.
 const UNBUFFERED_DIVISOR: usize = 8;
+/// PostgreSQL's `BM_MAX_USAGE_COUNT`.
+const MAX_BUFFER_USAGE: u8 = 5;
+/// Both exceed those of any other page.
+const INNER_PAGE_SCORE: u8 = MAX_USAGE + MAX_BUFFER_USAGE + 1;
+const INNER_PAGE_READ_LEVEL: u8 = 11;
+const BTREE_LEVEL_OFFSET: usize = BTREE_SPECIAL_OFFSET + 8;
+
+/// Returns true for a B-tree's metapage and its pages above the leaves, and for a visibility map's pages. Reads of
+/// hundreds of other pages depend on each, and a read's misses are sequential round trips.
+pub(super) fn is_inner_page(key: &Key, page: &Page) -> bool {
+    let is_btree =
+        page.get_special() == BTREE_SPECIAL_OFFSET && u16::unpack(&page[PAGE_SIZE - 2..]) <= MAX_BTREE_CYCLE_ID;
+    key.fork == Fork::VisibilityMap as u8 || is_btree && (key.block == 0 || u32::unpack(&page[BTREE_LEVEL_OFFSET..]) > 0)
+}
 
 /// The agent may be root, and the PostgreSQL user can replace any file of its server.
 fn read_without_symlinks(path: &Path) -> io::Result<Vec<u8>> {
@@ -33,11 +47,18 @@ fn read_without_symlinks(path: &Path) -> io::Result<Vec<u8>> {
 pub struct BufferedPage {
     key: KeyWords,
     usage_count: u32,
+    is_inner: u32,
 }
 
 impl BufferedPage {
     pub fn new(key: &Key, usage_count: u32) -> Self {
-        Self { key: encode_key(key), usage_count }
+        Self { key: encode_key(key), usage_count, is_inner: 0 }
+    }
+
+    /// Ranks the buffer first if `page` is an inner page. A torn copy of the buffer only affects the ranking.
+    pub fn with_contents(self, page: &Page) -> Self {
+        let is_inner = is_inner_page(&decode_key(self.key), page);
+        Self { is_inner: is_inner.into(), ..self }
     }
 
     /// A buffer that was used once ranks with a page that the cache served once, and any other above all cached pages.
@@ -59,9 +80,14 @@ struct PageUsage {
     score: u8,
     read_count: u8,
     read_level: u8,
+    is_inner: bool,
 }
 
 impl PageUsage {
+    fn get_rank_score(&self) -> u8 {
+        if self.is_inner { INNER_PAGE_SCORE } else { self.score }
+    }
+
     /// Zero unless the page was used repeatedly in `shared_buffers`.
     fn get_buffer_usage(&self) -> u32 {
         self.score.saturating_sub(MAX_USAGE).into()
@@ -78,6 +104,7 @@ fn rank_fork(pages: &mut Vec<PageUsage>) {
         if next.block == kept.block {
             kept.score = kept.score.max(next.score);
             kept.read_count = kept.read_count.max(next.read_count);
+            kept.is_inner |= next.is_inner;
         }
         next.block == kept.block
     });
@@ -85,7 +112,8 @@ fn rank_fork(pages: &mut Vec<PageUsage>) {
     if pages.iter().any(|page| page.read_count > 0) || unbuffered_count <= pages.len() / UNBUFFERED_DIVISOR {
         for page in pages {
             let use_count = page.get_buffer_usage() + u32::from(page.read_count);
-            page.read_level = 1 + (u32::BITS - use_count.leading_zeros()) as u8;
+            let use_level = 1 + (u32::BITS - use_count.leading_zeros()) as u8;
+            page.read_level = if page.is_inner { INNER_PAGE_READ_LEVEL } else { use_level };
         }
     }
 }
@@ -99,9 +127,10 @@ pub struct PageRanking {
 }
 
 impl PageRanking {
-    fn add_page(&mut self, key: Key, score: u8, read_count: u8) {
+    fn add_page(&mut self, key: Key, score: u8, read_count: u8, is_inner: bool) {
         if let Some(fork) = key.get_relation_fork() {
-            self.forks.entry(fork).or_default().push(PageUsage { block: key.block, score, read_count, read_level: 0 });
+            let usage = PageUsage { block: key.block, score, read_count, read_level: 0, is_inner };
+            self.forks.entry(fork).or_default().push(usage);
         }
     }
 
@@ -131,10 +160,10 @@ impl PageRanking {
 
     /// Yields the pages hottest first, and in key order within one score. There are about a dozen scores.
     pub fn iterate_pages(&self) -> impl Iterator<Item = HotPage> {
-        let max_score = self.forks.values().flatten().map(|page| page.score).max().unwrap_or(0);
+        let max_score = self.forks.values().flatten().map(PageUsage::get_rank_score).max().unwrap_or(0);
         (0..=max_score).rev().flat_map(|score| {
             self.forks.iter().flat_map(move |(fork, pages)| {
-                let pages = pages.iter().filter(move |page| page.score == score);
+                let pages = pages.iter().filter(move |page| page.get_rank_score() == score);
                 pages.map(|page| HotPage { key: Key::for_page(*fork, page.block), read_level: page.read_level })
             })
         })
@@ -164,9 +193,9 @@ impl SharedServer {
         let mut ranking = PageRanking::default();
         for bytes in buffer_list.chunks_exact(size_of::<BufferedPage>()) {
             let buffer = BufferedPage::read_from_bytes(bytes).expect("the chunk has the size of the type");
-            ranking.add_page(decode_key(buffer.key), buffer.compute_score(), 0);
+            ranking.add_page(decode_key(buffer.key), buffer.compute_score(), 0, buffer.is_inner != 0);
         }
-        self.visit_usages(|key, usage, read_count| ranking.add_page(key, usage, read_count))?;
+        self.visit_usages(|key, usage, read_count, is_inner| ranking.add_page(key, usage, read_count, is_inner))?;
         ranking.forks.values_mut().for_each(rank_fork);
         Ok(ranking)
     }

@@ -22,8 +22,8 @@ const MAX_UNLOGGED_LSN: Lsn = Lsn(1);
 
 const TRAILER_OFFSET: usize = PAGE_SIZE - 4;
 const SHORT_SPECIAL_OFFSET: usize = PAGE_SIZE - 8;
-const BTREE_SPECIAL_OFFSET: usize = PAGE_SIZE - 16;
-const MAX_BTREE_CYCLE_ID: u16 = 0xFF7F;
+pub(super) const BTREE_SPECIAL_OFFSET: usize = PAGE_SIZE - 16;
+pub(super) const MAX_BTREE_CYCLE_ID: u16 = 0xFF7F;
 const BRIN_REGULAR_PAGE_TYPE: u16 = 0xF093;
 const BRIN_EVACUATE_FLAG: u16 = 1;
 

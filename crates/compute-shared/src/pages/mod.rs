@@ -70,6 +70,8 @@ pub struct Statistics {
     pub hit_count: u64,
     /// Pages for which a backend waited for a page server.
     pub miss_count: u64,
+    /// Pages that have entered the cache.
+    pub admission_count: u64,
 }
 
 #[derive(FromBytes)]
@@ -77,6 +79,7 @@ pub struct Statistics {
 struct ReadCounters {
     hit_count: AtomicU64,
     miss_count: AtomicU64,
+    admission_count: AtomicU64,
 }
 
 #[derive(FromBytes)]
@@ -230,6 +233,7 @@ impl SharedServer {
             capacity_pages: self.get_cache_sets().len() as u64 * CacheSet::BYTE_COUNT / PAGE_SIZE as u64,
             hit_count: counters.hit_count.load(Relaxed),
             miss_count: counters.miss_count.load(Relaxed),
+            admission_count: counters.admission_count.load(Relaxed),
         }
     }
 }

@@ -410,6 +410,27 @@ fn hot_set_ranks_busy_buffers_first_and_lists_each_page_once() {
 }
 
 #[test]
+fn hot_set_ranks_inner_index_pages_above_busier_leaves() {
+    let server = start_with_pages(0);
+    let backend = MockBackend::new(&server);
+    let build_index_page = |level| {
+        let mut page = build_page(START_LSN, 0);
+        page.set_special(PAGE_SIZE - 16);
+        page[PAGE_SIZE - 16..].fill(0);
+        page[PAGE_SIZE - 8] = level;
+        page
+    };
+    for (block, level) in [(1, 0), (2, 1)] {
+        server.write_page(&get_key(block), &build_index_page(level), &backend).unwrap();
+    }
+    let buffers = [(3, 5, 0), (4, 0, 2)].map(|(block, usage_count, level)| {
+        BufferedPage::new(&get_key(block), usage_count).with_contents(&build_index_page(level))
+    });
+    server.save_buffer_list(&buffers).unwrap();
+    assert_eq!(list_hot_keys(&server, 10), [2, 4, 3, 1].map(get_key));
+}
+
+#[test]
 fn scan_keeps_hot_pages_cached_and_discards_outdated_readahead() {
     let server = start_with_pages(400);
     let mut reader = PageReader::new(&server);
