@@ -20,7 +20,7 @@ use crate::postmaster::{Postmaster, PostmasterPid};
 use crate::processes::{count_runnable_tasks, is_runnable, list_child_pids};
 
 /// Gives a server's process a third of the weight of an agent thread.
-const SERVER_NICE_INCREMENT: i32 = 5;
+pub const SERVER_NICE_INCREMENT: i32 = 5;
 const MIN_NICE_VALUE: i32 = -20;
 const MAX_NICE_VALUE: i32 = 19;
 /// The kernel's ratio between the weights of adjacent nice values.

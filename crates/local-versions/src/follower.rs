@@ -148,8 +148,15 @@ impl Follower<'_> {
         let mut delay = MAX_SEEDING_TIME / 2;
         while waiting_batch.is_none() && !self.missing_keys.is_empty() {
             let keys: Vec<_> = self.missing_keys.iter().rev().take(MAX_BATCH_PAGES).copied().collect();
-            let request =
-                ReadRequest { branch, lsn, not_modified_since: lsn, keys, is_compressed: true, is_background: true };
+            let request = ReadRequest {
+                branch,
+                lsn,
+                not_modified_since: lsn,
+                keys,
+                is_compressed: true,
+                is_background: true,
+                has_low_priority: true,
+            };
             let remote = self.remote.clone();
             let Ok(Ok((images, _))) =
                 timeout(SEED_READ_TIMEOUT, run_blocking(move || remote.read_pages(&request))).await

@@ -18,7 +18,7 @@ pub type PageImage = Option<(Lsn, Box<Page>)>;
 pub struct RemoteReader {
     routes: RouteTable,
     credential: Credential,
-    /// By address and `is_background`, because a background read lowers its connection's priority for good.
+    /// By address and `has_low_priority`, because such a read lowers its connection's priority for good.
     idle_connections: Mutex<HashMap<(String, bool), Vec<PageConnection>>>,
 }
 
@@ -45,7 +45,7 @@ impl RemoteReader {
         }
         let mut pending_reads = Vec::new();
         for (address, indexes) in indexes_by_address {
-            let pool_key = (address.to_owned(), request.is_background);
+            let pool_key = (address.to_owned(), request.has_low_priority);
             let idle_connection = self.idle_connections.lock().get_mut(&pool_key).and_then(Vec::pop);
             let connect = || PageConnection::connect_while(address, &self.credential, POLL_INTERVAL, &check_wait);
             let mut connection = idle_connection.map_or_else(connect, Ok)?;

@@ -153,7 +153,7 @@ impl Handler {
             {
                 requests.push(self.check_request(reader.receive_message()?)?);
             }
-            if requests[0].is_background && !std::mem::replace(&mut has_low_priority, true) {
+            if requests[0].has_low_priority && !std::mem::replace(&mut has_low_priority, true) {
                 lower_thread_priority();
             }
             // No client waits for a standby's reads, but a swap waits for its copy.

@@ -11,7 +11,8 @@
 //! let mut connection = PageConnection::connect(routes.get_address(&key), &credential)?;
 //! let lsn = Lsn(0x100_0028);
 //! let (keys, is_compressed) = (vec![key], connection.is_remote());
-//! connection.send_read(ReadRequest { branch, lsn, not_modified_since: lsn, keys, is_compressed, is_background: false })?;
+//! let (not_modified_since, is_background, has_low_priority) = (lsn, false, false);
+//! connection.send_read(ReadRequest { branch, lsn, not_modified_since, keys, is_compressed, is_background, has_low_priority })?;
 //! connection.receive_pages(|page| println!("{:?} last changed at {}", page.key, page.version))?;
 //! # Ok(()) }
 //! ```

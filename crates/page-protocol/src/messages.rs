@@ -25,9 +25,11 @@ pub struct ReadRequest {
     pub keys: Vec<Key>,
     /// Compression pays on links slower than a few hundred MB/s.
     pub is_compressed: bool,
-    /// For warming. The server answers after other reads, does not keep the pages in memory, and serves the connection
-    /// at low priority from then on. Ascending `keys` are cheapest.
+    /// For warming. The server does not keep the pages in memory, and their object reads never delay those of other
+    /// requests. Ascending `keys` are cheapest.
     pub is_background: bool,
+    /// The server serves the connection at low CPU priority from then on.
+    pub has_low_priority: bool,
 }
 
 /// One shard's state of a branch at a record boundary.

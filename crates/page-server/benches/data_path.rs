@@ -86,6 +86,7 @@ fn measure_reads(
                 keys: keys.to_vec(),
                 is_compressed,
                 is_background,
+                has_low_priority: false,
             })
             .unwrap();
         connection.receive_pages(|_| ()).unwrap();
@@ -126,7 +127,15 @@ fn measure_first_reads(storage: &Storage, key: Key, lsns: RangeInclusive<Lsn>) {
         let is_background = false;
         let start_time = Instant::now();
         connection
-            .send_read(ReadRequest { branch, lsn, not_modified_since: lsn, keys, is_compressed, is_background })
+            .send_read(ReadRequest {
+                branch,
+                lsn,
+                not_modified_since: lsn,
+                keys,
+                is_compressed,
+                is_background,
+                has_low_priority: false,
+            })
             .unwrap();
         connection.receive_pages(|_| ()).unwrap();
         start_time.elapsed()

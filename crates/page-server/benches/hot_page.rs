@@ -48,6 +48,7 @@ fn main() {
                     keys: vec![key],
                     is_compressed: false,
                     is_background: false,
+                    has_low_priority: false,
                 };
                 let start_time = Instant::now();
                 connection.send_read(request).unwrap();

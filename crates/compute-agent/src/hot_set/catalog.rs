@@ -170,7 +170,10 @@ mod tests {
     fn time_target_gets_a_hot_set_that_was_published_after_its_last_commit() {
         let entries = [10, 20, 30].map(|lsn| Entry { lsn: Lsn(lsn), publication_time: lsn });
         assert_eq!(find_last_entry_before(&entries, Lsn(15), None), Some(&entries[0]));
-        assert_eq!(find_last_entry_before(&entries, Lsn(15), Some("1970-01-01T00:00:29Z".parse().unwrap())), Some(&entries[1]));
+        assert_eq!(
+            find_last_entry_before(&entries, Lsn(15), Some("1970-01-01T00:00:29Z".parse().unwrap())),
+            Some(&entries[1])
+        );
     }
 
     #[test]

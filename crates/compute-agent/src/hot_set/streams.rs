@@ -13,9 +13,10 @@ use branchline_page_protocol::MAX_BATCH_PAGES;
 use branchline_types::{Key, Result};
 
 use super::window::{MAX_STREAM_PAGES, WarmingWindows, Window};
+use crate::cpu_shares::SERVER_NICE_INCREMENT;
 
-/// The log writers and the backends then get about ten times a bulk stream's share of a contended core.
-const BULK_NICENESS: i32 = 10;
+/// The log writers then get about ten times a bulk stream's share of a contended core.
+const BULK_NICE_INCREMENT: i32 = 10;
 /// The page server, the link and the stream's thread then each have a batch to work on.
 const MIN_PENDING_BATCHES: usize = 3;
 
@@ -73,10 +74,13 @@ pub fn load_pages(
         thread::sleep(due_time.saturating_sub(start_time.elapsed()));
     };
     let run_stream = |group_index: usize| {
-        if options.class == ReadClass::Bulk {
-            // On Linux this affects only the calling thread.
-            rustix::process::nice(BULK_NICENESS).map_err(std::io::Error::from)?;
-        }
+        let nice_increment = match options.class {
+            ReadClass::Demand => 0,
+            ReadClass::UrgentBulk => SERVER_NICE_INCREMENT,
+            ReadClass::Bulk => BULK_NICE_INCREMENT,
+        };
+        // On Linux this affects only the calling thread.
+        rustix::process::nice(nice_increment).map_err(std::io::Error::from)?;
         let keys = &groups[group_index];
         let next_index = &next_indexes[group_index];
         let mut limit = StreamLimit { server, windows, first_key: keys[0], window: None, last_pending_count: 0 };

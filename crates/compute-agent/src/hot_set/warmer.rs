@@ -67,8 +67,9 @@ impl WarmingLimits {
                 ((core_count / CORES_PER_STREAM).clamp(MIN_STREAM_COUNT, MAX_STREAM_COUNT), None, usize::MAX)
             }
         };
+        let class = if spec.is_test_branch || is_standby { ReadClass::Bulk } else { ReadClass::UrgentBulk };
         Self {
-            streams: StreamOptions { class: ReadClass::Bulk, min_stream_count, max_pages_per_second },
+            streams: StreamOptions { class, min_stream_count, max_pages_per_second },
             max_page_count,
             start_delay: Duration::ZERO,
             burst_detector: (spec.is_test_branch && !is_standby).then_some(burst_detector),

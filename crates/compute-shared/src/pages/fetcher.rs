@@ -25,7 +25,10 @@ const REPLY_TIMEOUT: Duration = Duration::from_secs(30);
 pub enum ReadClass {
     /// PostgreSQL waits for the pages, or soon will.
     Demand,
-    /// Warming. Requests are larger, and page servers answer them at low priority.
+    /// Warming of a server whose clients already wait for misses. Requests are larger. A warmed page costs a fraction
+    /// of a miss, so a low CPU priority would only prolong a saturation by misses.
+    UrgentBulk,
+    /// Other warming, for which both ends have a low CPU priority.
     Bulk,
 }
 
@@ -187,7 +190,7 @@ impl<'a> Fetcher<'a> {
         routed_pages.sort_unstable();
         routed_pages.dedup_by_key(|(_, key, _)| *key);
         let links = routed_pages.chunk_by(|left, right| left.0 == right.0);
-        let max_page_count = if self.class == ReadClass::Bulk { MAX_BATCH_PAGES } else { MAX_DEMAND_REQUEST_PAGES };
+        let max_page_count = if self.class == ReadClass::Demand { MAX_DEMAND_REQUEST_PAGES } else { MAX_BATCH_PAGES };
         for batch in links.flat_map(|link_pages| link_pages.chunks(max_page_count.min(max_request_pages))) {
             let link_index = batch[0].0;
             let keys = batch.iter().map(|(_, key, _)| *key).collect();
@@ -217,14 +220,14 @@ impl<'a> Fetcher<'a> {
         let lsn = self.server.get_committed_lsn().max(not_modified_since);
         let branch = routing.branch;
         let is_compressed = connection.is_remote();
-        let is_background = self.class == ReadClass::Bulk;
         connection.send_read(ReadRequest {
             branch,
             lsn,
             not_modified_since,
             keys: keys.clone(),
             is_compressed,
-            is_background,
+            is_background: self.class != ReadClass::Demand,
+            has_low_priority: self.class == ReadClass::Bulk,
         })?;
         self.pending_keys.extend(keys.iter().map(|key| (*key, link_index)));
         link.requests.push_back(request);

@@ -32,7 +32,8 @@ const BTREE_LEVEL_OFFSET: usize = BTREE_SPECIAL_OFFSET + 8;
 pub(super) fn is_inner_page(key: &Key, page: &Page) -> bool {
     let is_btree =
         page.get_special() == BTREE_SPECIAL_OFFSET && u16::unpack(&page[PAGE_SIZE - 2..]) <= MAX_BTREE_CYCLE_ID;
-    key.fork == Fork::VisibilityMap as u8 || is_btree && (key.block == 0 || u32::unpack(&page[BTREE_LEVEL_OFFSET..]) > 0)
+    key.fork == Fork::VisibilityMap as u8
+        || is_btree && (key.block == 0 || u32::unpack(&page[BTREE_LEVEL_OFFSET..]) > 0)
 }
 
 /// The agent may be root, and the PostgreSQL user can replace any file of its server.

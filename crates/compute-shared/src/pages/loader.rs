@@ -56,9 +56,9 @@ pub struct PageLoader<'a> {
 }
 
 impl SharedServer {
-    /// A `Bulk` loader's pages rarely displace cached ones, which are either hotter or in use.
+    /// A bulk loader's pages rarely displace cached ones, which are either hotter or in use.
     pub fn create_page_loader(&self, class: ReadClass) -> PageLoader<'_> {
-        let access = if class == ReadClass::Bulk { Access::Scan } else { Access::Random };
+        let access = if class == ReadClass::Demand { Access::Random } else { Access::Scan };
         PageLoader { fetcher: Fetcher::new(self, class), access }
     }
 

@@ -67,8 +67,8 @@ struct DataConnection {
     socket: Arc<TcpStream>,
     reader: FrameReader,
     replies: ReplyQueue,
-    /// The client has sent a background read.
-    is_background: bool,
+    /// A read has had `has_low_priority`.
+    has_low_priority: bool,
 }
 
 impl DataConnection {
@@ -84,7 +84,7 @@ impl DataConnection {
         socket.set_read_timeout(Some(READ_TIMEOUT))?;
         let Connection { reader, writer } = connection;
         let replies = ReplyQueue::new(writer, socket.clone(), attachments.node.clone());
-        Ok(Self { attachments, scope, socket, reader, replies, is_background: false })
+        Ok(Self { attachments, scope, socket, reader, replies, has_low_priority: false })
     }
 
     /// Returns false if no request arrived within `READ_TIMEOUT`.
@@ -95,7 +95,7 @@ impl DataConnection {
         }
         match reader.receive_message()? {
             Request::ReadPages(request) => {
-                self.is_background |= request.is_background;
+                self.has_low_priority |= request.has_low_priority;
                 let validity = check_request(&request, scope);
                 if validity.is_ok() && batch.read_cached_pages(attachments, &request) {
                     replies.send_frame(|frame| batch.encode_reply(frame))?;

@@ -62,7 +62,7 @@ pub(super) async fn serve_connection(attachments: &Arc<Attachments>, socket: Tcp
         }
         let permit = threads.dedicated_permits.clone().try_acquire_owned().ok();
         // A pool thread could not return from the low priority of background reads. Computes bound those connections.
-        connection = match permit.is_some() || connection.is_background {
+        connection = match permit.is_some() || connection.has_low_priority {
             true => run_on_new_thread(move || serve_until_idle(connection, permit)).await?,
             false => {
                 let serve_request = move || connection.serve_request(&mut PageBatch::default()).map(|_| connection);
@@ -86,7 +86,7 @@ fn serve_until_idle(mut connection: DataConnection, permit: Option<OwnedSemaphor
     let has_spare_threads = || permit.as_ref().is_some_and(|permit| permit.semaphore().available_permits() > 0);
     connection.replies.set_dedicated_thread(true);
     while connection.serve_request(&mut batch)? || has_spare_threads() {
-        if connection.is_background && !has_low_priority {
+        if connection.has_low_priority && !has_low_priority {
             lower_thread_priority();
             has_low_priority = true;
         }

@@ -257,6 +257,7 @@ impl Storage {
                         keys,
                         is_compressed: false,
                         is_background: false,
+                        has_low_priority: false,
                     })?;
                     connection.receive_pages(|page| {
                         drop(pages.insert(page.key, page.contents.unwrap_or(&[0; PAGE_SIZE]).to_vec()))

@@ -63,6 +63,7 @@ fn build_request(branch: BranchId, not_modified_since: Lsn, lsn: Lsn, block: u32
         keys: vec![Key::for_page(TABLE, block)],
         is_compressed: block % 2 == 1,
         is_background: block % 3 == 2,
+        has_low_priority: block % 3 == 2,
     }
 }
 

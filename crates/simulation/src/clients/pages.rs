@@ -47,6 +47,7 @@ fn read_page(routes: &ShardRoutes, branch: BranchId, lsn: Lsn, block: u32) -> Re
         keys: vec![key],
         is_compressed: false,
         is_background: false,
+        has_low_priority: false,
     })?;
     let mut contents = Box::new([0; PAGE_SIZE]);
     connection.receive_pages(|page| *contents = page.contents.map_or(*contents, |bytes| *bytes))?;
