@@ -11,14 +11,15 @@ from reproductions.harness import (
     assert_equal,
     assert_true,
     define_case,
+    run_query,
     send_signal,
     start_thread,
     try_statement,
     wait_until,
 )
-from reproductions.support.databases import FAST_STORAGE_FLAGS, OrderWriters
+from reproductions.support.databases import FAST_STORAGE_FLAGS, OrderWriters, retry_query
 from reproductions.support.network import ISOLATED_GROUP_ID, drop_packets, enter_network_namespace, restart_in_group
-from reproductions.support.nodes import wait_until_unreachable
+from reproductions.support.nodes import pause_processes, wait_until_unreachable
 from reproductions.support.wire import WireClient
 
 BUSY_QUERY = "SELECT count(*) FROM (SELECT generate_series(1, 10000000000)) AS numbers"
@@ -47,13 +48,13 @@ class Tenants:
     def list_server_pids(self):
         return [self.cluster.wait_for_compute(f"{name}/main")["pid"] for name in self.uris]
 
-    def assert_commits_continue(self, names, commit_count):
+    def assert_commits_continue(self, names, commit_count, timeout_seconds=90):
         expected_counts = {name: len(self.writers[name].acknowledged_ids) + commit_count for name in names}
 
         def have_committed():
             return all(len(self.writers[name].acknowledged_ids) >= count for name, count in expected_counts.items())
 
-        assert_true(wait_until(have_committed, 90), f"not all of {names} made {commit_count} commits in 90 s")
+        assert_true(wait_until(have_committed, timeout_seconds), f"not all of {names} made {commit_count} commits in {timeout_seconds} s")
 
     def assert_no_disruption(self):
         for name, writer in self.writers.items():
@@ -152,3 +153,32 @@ def check_server_that_no_gateway_reaches_moves_despite_its_lease(context):
         uri, writer = tenants.uris["tenant-0"], tenants.writers["tenant-0"]
         assert_equal("missing IDs", writer.find_missing_ids(uri), [])
         assert_equal("has_moved", tenants.list_server_pids() != tenants.initial_pids, context.should_inject_fault)
+
+
+@define_case(timeout_seconds=150)
+def check_servers_leave_frozen_hosts_for_a_stable_one(context):
+    """Trigger: two of three hosts freeze, which must not pause healing for 30 s. Control: one does."""
+    cluster = context.start_cluster(*FAST_STORAGE_FLAGS, "--compute-agents", 3)
+    tenants = Tenants(context, cluster, 2)
+    hosts = [cluster.get_compute(f"{name}/main")["node"] for name in tenants.uris]
+    with pause_processes(cluster.list_processes(*hosts[: 2 if context.should_inject_fault else 1])):
+        for name, writer in tenants.writers.items():
+            result = retry_query(tenants.uris[name], "INSERT INTO orders VALUES (-random(1, 999999999))", 28)
+            assert_equal(f"a write to {name}", result, "INSERT 0 1")
+            assert_equal(f"missing IDs of {name}", writer.find_missing_ids(tenants.uris[name]), [])
+
+
+@define_case(timeout_seconds=150)
+def check_route_change_waits_for_a_slow_agent(context):
+    """Trigger: the agent answers nobody while its server makes 50 commits, 0.1 s apart. Control: it answers."""
+    context.enter_context(enter_network_namespace())
+    cluster = context.start_cluster(*FAST_STORAGE_FLAGS, "--compute-agents", 2)
+    tenants = Tenants(context, cluster, 1)
+    cluster.require_command("branch", "create", "tenant-0/copy")
+    run_query(cluster.get_uri("tenant-0/copy"), "SELECT")
+    port = cluster.nodes[cluster.get_compute("tenant-0/main")["node"]]["control_port"]
+    with drop_packets(*([f"tcp dport {port} tcp flags & psh == psh"] if context.should_inject_fault else [])):
+        move = start_thread(cluster.run_command, "endpoint", "set", "tenant-0", "reads", "--branch", "copy", "--restore-logins")
+        tenants.assert_commits_continue(["tenant-0"], 50)
+    assert_true(move.result(60).exit_code == 0, f"endpoint set: {move.result()}")
+    tenants.assert_no_disruption()

@@ -13,9 +13,9 @@ use futures::future::try_join_all;
 use tokio::time::Instant;
 
 use crate::controller::{Controller, RETRY_DELAY};
-use crate::observer::check_own_link;
+use crate::observer::{assess_unconfirmed_server, check_own_link};
 
-/// A server that does not confirm a route change within this time is fenced and restarted.
+/// A server that does not confirm a route change within this time is fenced and restarted, once it is lost.
 pub const AGENT_TIMEOUT: Duration = Duration::from_secs(3);
 /// A timeout also expires while this controller is paused, so one more attempt precedes the restart of a server.
 const LAST_ATTEMPT_TIMEOUT: Duration = Duration::from_millis(500);
@@ -64,8 +64,8 @@ async fn confirm_or_fence<C: Call<Response = ()>>(
 ) -> Result<()> {
     let metadata = &controller.metadata;
     let wait_deadline = Instant::now() + wait;
-    let mut first_failure_time = None;
-    let mut has_checked_link = false;
+    let mut first_failure_time = None::<Instant>;
+    let mut was_lost = false;
     loop {
         // A failure of etcd says nothing about the server, so it ends the step.
         let compute = metadata.get_record::<ComputeRecord>(&branch).await?;
@@ -85,8 +85,13 @@ async fn confirm_or_fence<C: Call<Response = ()>>(
                 continue;
             }
             check_own_link(controller, &compute.get_primary().node).await?;
-            // This controller's link can have returned just before the first check.
-            if !std::mem::replace(&mut has_checked_link, true) && controller.is_reachable(&compute.get_primary().node) {
+            let duration = first_failure_time.map_or(Duration::ZERO, |time| time.max(wait_deadline).elapsed());
+            let is_lost = assess_unconfirmed_server(controller, compute, duration).await.is_lost();
+            // The agent, or this controller's link, can have returned during the checks, so one more attempt follows them.
+            let is_confirmed =
+                std::mem::replace(&mut was_lost, is_lost) || !controller.is_reachable(&compute.get_primary().node);
+            if !(is_lost && is_confirmed) {
+                tokio::time::sleep(RETRY_DELAY).await;
                 continue;
             }
             tracing::warn!(%error, %branch, "a server did not confirm a route change");
@@ -111,7 +116,7 @@ async fn confirm_or_fence<C: Call<Response = ()>>(
         // A server that has replaced the silent one gets the whole timeout.
         let get_id = |compute: &ComputeRecord| compute.get_primary().id;
         if metadata.get_record(&branch).await?.as_deref().map(get_id) != compute.as_deref().map(get_id) {
-            (first_failure_time, has_checked_link) = (None, false);
+            (first_failure_time, was_lost) = (None, false);
         }
     }
 }

@@ -31,6 +31,13 @@ pub struct ProbeObjectStore {
 }
 define_call!(ProbeObjectStore => bool);
 
+/// Served by every node. Succeeds if the node at `control_address` answers this node's probe.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct ProbePeer {
+    pub control_address: String,
+}
+define_call!(ProbePeer => ());
+
 /// Clones share the link status. The default has no fault and unknown resources.
 #[derive(Clone, Default)]
 pub struct NodeHealth {

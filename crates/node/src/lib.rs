@@ -29,7 +29,7 @@ use branchline_types::{NodeName, Result, Secret, Timestamp};
 use branchline_wire::{Credential, NodeTls, Scope};
 pub use certificate_watch::CERTIFICATE_RELOAD_INTERVAL;
 pub use control_listener::start_listening;
-pub use health::{LINK_TIMEOUT, NodeHealth, ProbeObjectStore, get_memory_bytes, probe_object_store};
+pub use health::{LINK_TIMEOUT, NodeHealth, ProbeObjectStore, ProbePeer, get_memory_bytes, probe_object_store};
 pub use metadata_relay::add_metadata_relay;
 pub use name_claim::{NameClaim, check_not_replaced};
 pub use object_check::HasObject;
@@ -104,6 +104,9 @@ impl NodeContext {
                     links: *node.health.links.lock(),
                     protocol_version: NODE_PROTOCOL_VERSION,
                 })
+            })
+            .add_handler(|node, ProbePeer { control_address }| async move {
+                node.rpc.send_call(&control_address, &ProbeNode, LINK_TIMEOUT).await.map(drop)
             })
             .add_handler(|node, call| async move { object_check::has_object(&*node.objects, call).await })
             .add_handler(|node, ProbeObjectStore { timeout }| async move {

@@ -1,10 +1,11 @@
 //! Decides whether a node or a server is alive (journal/failure-detection.md).
 //!
 //! The invariant: slowness alone never ends a server that renews its lease and makes progress. [`decide_liveness`] is
-//! the only function that declares anything lost. It, `history` and `move_limits` perform no I/O, and the module `observer` collects
+//! the only function that declares anything lost. This module performs no I/O, and the module `observer` collects
 //! their evidence.
 
 mod history;
+mod hosts;
 mod move_limits;
 mod observations;
 mod shared_probes;
@@ -15,6 +16,7 @@ use std::time::Duration;
 
 use branchline_rpc::calls::gateway::HostPath;
 
+pub use self::hosts::HostSummary;
 pub use self::move_limits::{FleetSize, MoveLimits};
 pub use self::observations::{Comparison, ComparisonKey, Observations};
 
@@ -62,6 +64,7 @@ pub enum LossCause {
     SilentStorage,
     StalledStart,
     FailedStart,
+    UnconfirmedRoute,
 }
 
 impl LossCause {
@@ -131,7 +134,7 @@ pub struct ServerEvidence {
     pub symptom: Option<Symptom>,
     /// How long `symptom` has lasted without a break.
     pub symptom_duration: Duration,
-    /// Most compute hosts look faulty.
+    /// Most compute hosts look faulty, and none is stable.
     pub is_fault_widespread: bool,
     pub lease: Option<Lease>,
     /// How long the log's committed position was seen not to advance, during `symptom`.
@@ -140,20 +143,11 @@ pub struct ServerEvidence {
     pub starts_beside_live_server: bool,
     /// The best path from any gateway to the host.
     pub host_path: Option<HostPath>,
+    /// The agent answered a log server promptly while it left all gateways without an answer, so it is not just slow.
+    pub ignores_gateways: bool,
     pub own_storage_fault: Option<OwnStorageFault>,
-}
-
-pub struct HostSummary {
-    pub is_reachable: bool,
-    pub has_servers: bool,
-    /// One of its servers has a storage fault, or no lease.
-    pub reports_fault: bool,
-}
-
-/// Tells whether most compute hosts look faulty. An unreachable host without servers, such as a retired one, is ignored.
-pub fn is_fault_widespread(hosts: impl Iterator<Item = HostSummary>) -> bool {
-    let hosts = hosts.filter(|host| host.is_reachable || host.has_servers);
-    hosts.map(|host| if host.is_reachable && !host.reports_fault { -1 } else { 1 }).sum::<isize>() > 0
+    /// How long the server has not confirmed a route change, which needs either that or the server's end.
+    pub unconfirmed_duration: Option<Duration>,
 }
 
 /// Decides for a server on the node if there is `server`, and otherwise for the node itself.
@@ -161,31 +155,33 @@ pub fn decide_liveness(node: NodeEvidence, server: Option<&ServerEvidence>) -> L
     let cause = match (node, server) {
         (NodeEvidence::Unregistered, _) => return Liveness::Lost(LossCause::Disconnected),
         (NodeEvidence::AnswersOnlyLeader, _) => return Liveness::Unobservable,
-        (NodeEvidence::Answers, None | Some(ServerEvidence { symptom: None, .. })) => return Liveness::Alive,
+        (NodeEvidence::Answers, None | Some(ServerEvidence { symptom: None, unconfirmed_duration: None, .. })) => {
+            return Liveness::Alive;
+        }
         (NodeEvidence::Answers, Some(server)) => find_reported_loss(server),
         (NodeEvidence::Silent(duration), None) => (duration >= HANG_TIMEOUT).then_some(LossCause::HungNode),
         (NodeEvidence::Silent(_), Some(server)) => find_silent_loss(server),
     };
     let is_paused =
         server.is_some_and(|server| server.is_fault_widespread && server.symptom_duration < WIDESPREAD_FAULT_TIMEOUT);
-    cause.filter(|cause| cause.is_independent_of_load() || !is_paused).map_or(Liveness::Suspect, Liveness::Lost)
+    let cause = cause.filter(|cause| cause.is_independent_of_load() || !is_paused);
+    cause.or_else(|| find_unconfirmed_loss(server?)).map_or(Liveness::Suspect, Liveness::Lost)
 }
 
 /// For a server whose agent fails the leader's probes.
 fn find_silent_loss(server: &ServerEvidence) -> Option<LossCause> {
+    // Background jobs can advance the log of a server that no client reaches.
+    let has_no_clients = server.idle_duration >= DISCONNECTED_IDLE_TIMEOUT || server.symptom_duration >= HANG_TIMEOUT;
     match (server.host_path, server.lease) {
-        (Some(HostPath::Disconnected), Some(Lease::Renewed)) => {
-            // Background jobs can advance the log of a server that no client reaches.
-            let is_overdue = server.symptom_duration >= HANG_TIMEOUT;
-            (server.idle_duration >= DISCONNECTED_IDLE_TIMEOUT || is_overdue).then_some(LossCause::Disconnected)
-        }
+        (Some(HostPath::Disconnected), Some(Lease::Renewed)) => has_no_clients.then_some(LossCause::Disconnected),
         (Some(HostPath::Disconnected), _) => Some(LossCause::Disconnected),
         (_, Some(Lease::Expired)) => {
             let is_overdue = server.symptom_duration >= SILENCE_TIMEOUT;
             (!server.starts_beside_live_server || is_overdue).then_some(LossCause::ExpiredLease)
         }
         (Some(HostPath::AcceptsConnections), _) => {
-            (server.symptom_duration >= SILENCE_TIMEOUT).then_some(LossCause::HungNode)
+            let is_overdue = server.symptom_duration >= SILENCE_TIMEOUT;
+            ((server.ignores_gateways && has_no_clients) || is_overdue).then_some(LossCause::HungNode)
         }
         (Some(HostPath::Answers), _) => find_storage_loss(server),
         (None, _) => None,
@@ -214,4 +210,16 @@ fn find_storage_loss(server: &ServerEvidence) -> Option<LossCause> {
             (server.idle_duration >= HANG_TIMEOUT || is_overdue).then_some(LossCause::SilentStorage)
         }
     }
+}
+
+/// A route change waits for a server only while that holds its lease, and overload can explain the delay.
+fn find_unconfirmed_loss(server: &ServerEvidence) -> Option<LossCause> {
+    let timeout = match (server.lease, server.symptom) {
+        (Some(Lease::Expired), _) => Duration::ZERO,
+        // Only the controllers lack a path to the agent, so waiting cannot help.
+        _ if server.host_path == Some(HostPath::Answers) => Duration::ZERO,
+        (_, Some(Symptom::SilentHost)) => SILENCE_TIMEOUT,
+        _ => HANG_TIMEOUT,
+    };
+    (server.unconfirmed_duration? >= timeout).then_some(LossCause::UnconfirmedRoute)
 }

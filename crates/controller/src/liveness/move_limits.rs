@@ -49,9 +49,11 @@ impl MoveLimits {
         self.backoffs.retain(|_, backoff| now < backoff.next_move_at + MAX_BACKOFF);
     }
 
+    /// Call it for a server that runs on a stable host. A move that has helped returns to the budget.
     pub fn record_healthy_server(&mut self, branch: BranchId, now: Instant) {
         if self.backoffs.get(&branch).is_some_and(|backoff| now - backoff.moved_at >= MIN_STABLE_DURATION) {
             self.backoffs.remove(&branch);
+            self.used_budget = (self.used_budget - 1.0).max(0.0);
         }
     }
 

@@ -1,7 +1,6 @@
 //! What `observer` keeps between its calls.
 
 use std::collections::BTreeSet;
-use std::sync::atomic::AtomicBool;
 
 use branchline_rpc::calls::gateway::HostPath;
 use branchline_types::{NodeName, Result};
@@ -9,14 +8,16 @@ use parking_lot::Mutex;
 
 use super::OwnStorageFault;
 use super::history::SymptomHistory;
+use super::hosts::HostHistory;
 use super::shared_probes::SharedProbes;
 
 #[derive(Default)]
 pub struct Observations {
     pub history: Mutex<SymptomHistory>,
     /// As of the last `observe_cluster`.
-    pub is_fault_widespread: AtomicBool,
+    pub hosts: Mutex<HostHistory<NodeName>>,
     pub host_paths: SharedProbes<NodeName, Option<HostPath>>,
+    pub path_comparisons: SharedProbes<NodeName, bool>,
     pub comparisons: SharedProbes<ComparisonKey, Result<Comparison>>,
 }
 

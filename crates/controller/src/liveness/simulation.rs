@@ -13,6 +13,7 @@ use rand::{RngExt, SeedableRng};
 
 use self::Condition::*;
 use super::history::SymptomHistory;
+use super::hosts::HostHistory;
 use super::*;
 use crate::host_ranking::{HostState, sort_hosts};
 
@@ -41,6 +42,8 @@ enum Condition {
     CutOffFromControllers,
     /// The host reaches only the log servers.
     CutOffFromClients,
+    /// The host accepts the connections of controllers and gateways, but gets none of their requests.
+    SilentGateways,
     CutOffFromLog,
     CutOffFromPageServers,
     CutOffFromPageServersAndControllers,
@@ -49,7 +52,7 @@ enum Condition {
 }
 
 impl Condition {
-    const FAULTS: [Self; 11] = [
+    const FAULTS: [Self; 12] = [
         Slow,
         Thrashing,
         Dead,
@@ -61,17 +64,17 @@ impl Condition {
         CutOffFromPageServers,
         CutOffFromPageServersAndControllers,
         SilentPageServers,
+        SilentGateways,
     ];
 
     /// Returns the documented time within which a server must leave. `None` means that it need not.
-    fn get_max_failover_ticks(self, is_paused: bool) -> Option<u32> {
+    fn get_max_failover_ticks(self) -> Option<u32> {
         match self {
             Healthy | Slow | Thrashing | CutOffFromControllers => None,
-            Frozen if is_paused => Some(320),
             Dead | Frozen | CutOffFromLog | CutOffFromPageServers | CutOffFromPageServersAndControllers => {
                 Some(LEASE_TICKS)
             }
-            CutOffFromClients => Some(25),
+            CutOffFromClients | SilentGateways => Some(25),
             HungAgent | SilentPageServers => Some(320),
         }
     }
@@ -108,6 +111,7 @@ struct World {
     hosts: Vec<Host>,
     servers: Vec<Server>,
     history: SymptomHistory,
+    host_history: HostHistory<usize>,
     limits: MoveLimits,
     causes: BTreeSet<LossCause>,
 }
@@ -151,6 +155,7 @@ impl World {
             tick: 0,
             fault_start_tick: 0,
             history: SymptomHistory::default(),
+            host_history: HostHistory::default(),
             limits: MoveLimits::default(),
             causes: BTreeSet::new(),
         }
@@ -169,7 +174,9 @@ impl World {
                 Healthy | CutOffFromLog | CutOffFromPageServers | SilentPageServers => true,
                 Slow | Thrashing => host.answers_during_stall || !is_stalled,
                 Dead | CutOffFromPageServersAndControllers => fault_ticks < DETECTION_TICKS,
-                Frozen | HungAgent | CutOffFromControllers | CutOffFromClients => fault_ticks < FAILURE_TIMEOUT_TICKS,
+                Frozen | HungAgent | CutOffFromControllers | CutOffFromClients | SilentGateways => {
+                    fault_ticks < FAILURE_TIMEOUT_TICKS
+                }
             };
             host.reports_storage_fault = is_stalled
                 || (matches!(host.condition, CutOffFromLog | CutOffFromPageServers | SilentPageServers)
@@ -181,7 +188,7 @@ impl World {
                 _ => Some(RENEWAL_TICKS),
             };
             let can_commit = matches!(host.condition, HungAgent | SilentPageServers)
-                || host.condition.get_max_failover_ticks(false).is_none();
+                || host.condition.get_max_failover_ticks().is_none();
             let mut can_start = match host.condition {
                 Healthy => true,
                 Slow | Thrashing => self.random.random_bool(0.2),
@@ -214,7 +221,7 @@ impl World {
         let mut has_result = || !is_slow || self.random.random_bool(0.7);
         let host_path = match host.condition {
             Dead | CutOffFromClients => HostPath::Disconnected,
-            Frozen | HungAgent | Slow | Thrashing => HostPath::AcceptsConnections,
+            Frozen | HungAgent | SilentGateways | Slow | Thrashing => HostPath::AcceptsConnections,
             _ => HostPath::Answers,
         };
         let own_storage_fault = match host.condition {
@@ -229,6 +236,8 @@ impl World {
             lease: has_result().then_some(Lease::from_remaining_duration(remaining_lease)),
             host_path: has_result().then_some(host_path),
             own_storage_fault: has_result().then_some(own_storage_fault).flatten(),
+            ignores_gateways: host.condition == SilentGateways,
+            unconfirmed_duration: None,
             symptom,
             is_fault_widespread,
             starts_beside_live_server: !server.is_running
@@ -261,18 +270,23 @@ impl World {
         let now = self.origin + TICK * self.tick;
         self.limits.refill_budget(FleetSize { production_count: self.servers.len(), test_branch_count: 0 }, now);
         let summarize_host = |(index, host): (usize, &Host)| HostSummary {
+            name: index,
             is_reachable: host.is_reachable,
             has_servers: self.iterate_servers(index).next().is_some(),
             reports_fault: host.reports_storage_fault && self.iterate_servers(index).next().is_some(),
         };
-        let is_widespread = is_fault_widespread(self.hosts.iter().enumerate().map(summarize_host));
+        let summaries: Vec<_> = self.hosts.iter().enumerate().map(summarize_host).collect();
+        self.host_history.record_hosts(summaries, now);
+        let is_widespread = self.host_history.is_fault_widespread();
         for index in 0..self.servers.len() {
             let (branch, old_index) = (BranchId::new(DatabaseId(index as _), 1), self.servers[index].host_index);
             let node =
                 if self.hosts[old_index].is_reachable { NodeEvidence::Answers } else { NodeEvidence::Silent(TICK) };
             let evidence = self.collect_evidence(index, is_widespread, now);
             match (self.decide)(node, Some(&evidence)) {
-                Liveness::Alive if self.servers[index].is_running => self.limits.record_healthy_server(branch, now),
+                Liveness::Alive if self.servers[index].is_running && self.host_history.is_stable(&old_index) => {
+                    self.limits.record_healthy_server(branch, now)
+                }
                 Liveness::Lost(cause) if self.limits.allows_move(branch, false, cause, now) => {
                     let Some(host_index) = self.choose_host(old_index, cause) else { continue };
                     self.check_move(&self.servers[index])?;
@@ -300,7 +314,7 @@ impl World {
         let condition = self.hosts[server.host_index].condition;
         let has_lease = |server: &Server| server.lease_end_tick > self.tick;
         require!(
-            condition.get_max_failover_ticks(false).is_some() || !has_lease(server),
+            condition.get_max_failover_ticks().is_some() || !has_lease(server),
             "a live server was ended on a host that is {condition:?}"
         );
         require!(
@@ -344,7 +358,7 @@ impl World {
         let count_servers = |world: &Self| (0..host_count).map(|index| world.iterate_servers(index).count()).collect();
         let initial_counts: Vec<_> = count_servers(self);
         self.fault_start_tick = self.tick;
-        let max_failover_ticks = condition.get_max_failover_ticks(2 * faulty_count > host_count);
+        let max_failover_ticks = condition.get_max_failover_ticks();
         for fault_ticks in 1..=FAULT_TICKS {
             self.run_tick()?;
             if max_failover_ticks == Some(fault_ticks) && faulty_count < host_count {
@@ -365,6 +379,23 @@ impl World {
         let budget = self.servers.len().max(32) as u32 * (600 + FAULT_TICKS) / 600;
         require!(move_count <= budget, "{move_count} moves exceed the budget of {budget} during {condition:?}");
         require!(condition == Thrashing || most_moves <= 1, "a server moved {most_moves} times during {condition:?}");
+        Ok(())
+    }
+
+    /// Freezes all hosts but one, and after a short recovery all but another.
+    fn run_repeated_freezes(&mut self) -> Result<(), String> {
+        for round in 0..6 {
+            let healthy_index = round % self.hosts.len();
+            self.hosts.iter_mut().for_each(|host| host.condition = Frozen);
+            self.hosts[healthy_index].condition = Healthy;
+            self.fault_start_tick = self.tick;
+            (0..LEASE_TICKS).try_for_each(|_| self.run_tick())?;
+            let has_left = |server: &Server| server.host_index == healthy_index;
+            require!(self.servers.iter().all(has_left), "a server stayed on a frozen host in round {round}");
+            self.hosts.iter_mut().for_each(|host| host.condition = Healthy);
+            // A host starts one server in each tick.
+            (0..self.servers.len() + 60).try_for_each(|_| self.run_tick())?;
+        }
         Ok(())
     }
 
@@ -393,6 +424,7 @@ fn run_seeds(decide: Decision) -> Result<BTreeSet<LossCause>, String> {
         let mut world = World::new(seed, decide);
         (0..4)
             .try_for_each(|_| world.run_round())
+            .and_then(|()| world.run_repeated_freezes())
             .map_err(|error| format!("seed={seed} tick={}: {error}", world.tick))?;
         causes.extend(world.causes);
     }
@@ -453,4 +485,25 @@ fn widespread_fault_pauses_only_the_healing_that_overload_can_cause() {
     assert_eq!(decide(HostPath::AcceptsConnections, 29), Liveness::Suspect);
     assert_eq!(decide(HostPath::AcceptsConnections, 30), Liveness::Lost(LossCause::ExpiredLease));
     assert_eq!(decide(HostPath::Disconnected, 0), Liveness::Lost(LossCause::Disconnected));
+}
+
+#[test]
+fn route_change_waits_only_for_a_server_that_may_be_slow() {
+    for (symptom, lease, host_path, expected_seconds) in [
+        (None, Lease::Expired, None, 3),
+        (None, Lease::Renewed, None, 10),
+        (Some(Symptom::SilentHost), Lease::Expired, Some(HostPath::AcceptsConnections), 3),
+        (Some(Symptom::SilentHost), Lease::Renewed, Some(HostPath::Answers), 3),
+        (Some(Symptom::SilentHost), Lease::Lapsing, Some(HostPath::AcceptsConnections), 30),
+        (Some(Symptom::SilentHost), Lease::Renewed, None, 30),
+    ] {
+        let node = if symptom.is_some() { NodeEvidence::Silent(TICK) } else { NodeEvidence::Answers };
+        let server =
+            ServerEvidence { symptom, lease: Some(lease), host_path, is_fault_widespread: true, ..Default::default() };
+        let is_lost = |seconds: &u64| {
+            let unconfirmed_duration = Some(Duration::from_secs(*seconds));
+            decide_liveness(node, Some(&ServerEvidence { unconfirmed_duration, ..server })).is_lost()
+        };
+        assert_eq!((3..60).find(is_lost), Some(expected_seconds), "{server:?}");
+    }
 }

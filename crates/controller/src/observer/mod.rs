@@ -1,28 +1,31 @@
 //! Collects the evidence for `decide_liveness` from the caches, the log servers, the gateways and the agents.
 
+mod host_paths;
 mod storage_comparison;
 
 use std::collections::HashSet;
-use std::sync::atomic::Ordering;
+use std::ops::Range;
 use std::time::{Duration, Instant};
 
 use branchline_metadata::records::{
     ComputeRecord, ComputeState, ComputeStatusRecord, LeaderRecord, LogRecord, NodeFault, NodeRecord, NodeRole,
 };
 use branchline_rpc::calls::ProbeNode;
-use branchline_rpc::calls::gateway::{HostPath, ProbeHostPath};
+use branchline_rpc::calls::gateway::HostPath;
 use branchline_types::{BranchId, Error, Lsn, NodeName, Result};
-use futures::future::{OptionFuture, join_all};
+use futures::future::OptionFuture;
 use rand::seq::IndexedRandom;
 use tokio::time::{sleep, timeout};
 
+use self::host_paths::{is_ignoring_gateways, start_path_probe};
 pub use self::storage_comparison::{compare_hosts, find_storage_fault};
 use crate::controller::Controller;
-use crate::liveness::{
-    HostSummary, Lease, Liveness, NodeEvidence, ServerEvidence, Symptom, decide_liveness, is_fault_widespread,
-};
+use crate::liveness::{HostSummary, Lease, Liveness, NodeEvidence, ServerEvidence, Symptom, decide_liveness};
 
 const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
+/// The part of a suspect's failing probe within which another node's probe must succeed, to rule out a slow target.
+const OVERLAP: Range<Duration> = Duration::from_millis(150)..Duration::from_millis(350);
+const OVERLAPPING_PROBE_COUNT: u32 = 2;
 /// Covers the election of another leader, whose probes then need the failure timeout.
 const ELECTION_TIMEOUT: Duration = Duration::from_secs(3);
 
@@ -64,11 +67,12 @@ pub fn observe_cluster(controller: &Controller) {
     }
     let nodes = controller.nodes.list_records(&());
     let hosts = nodes.iter().filter(|node| node.role == NodeRole::ComputeAgent).map(|node| HostSummary {
+        name: node.name.clone(),
         is_reachable: node.is_reachable,
         has_servers: used_hosts.contains(&node.name),
         reports_fault: reporting_hosts.contains(&node.name),
     });
-    controller.observations.is_fault_widespread.store(is_fault_widespread(hosts), Ordering::Relaxed);
+    controller.observations.hosts.lock().record_hosts(hosts, Instant::now());
     controller.observations.history.lock().remove_unobserved_servers(Instant::now());
 }
 
@@ -97,7 +101,7 @@ pub fn observe_server(controller: &Controller, compute: &ComputeRecord) -> Serve
     ServerEvidence {
         symptom,
         symptom_duration: observations.history.lock().record_symptom(compute.get_primary().id, symptom, Instant::now()),
-        is_fault_widespread: observations.is_fault_widespread.load(Ordering::Relaxed),
+        is_fault_widespread: observations.hosts.lock().is_fault_widespread(),
         ..ServerEvidence::default()
     }
 }
@@ -127,21 +131,9 @@ async fn starts_beside_live_server(controller: &Controller, compute: &ComputeRec
     try_fetch_lease(controller, branch).await.is_some_and(|(remaining, _)| !remaining.is_zero())
 }
 
-pub(super) fn list_reachable_gateways(controller: &Controller) -> Vec<NodeRecord> {
+fn list_reachable_nodes(controller: &Controller, role: NodeRole) -> Vec<NodeRecord> {
     let nodes = controller.nodes.list_records(&()).into_iter();
-    nodes.filter(|node| node.role == NodeRole::Gateway && node.is_reachable).map(|node| node.value.clone()).collect()
-}
-
-/// The result is `None` if no gateway answers.
-fn start_path_probe(controller: &Controller, host: &NodeName) -> impl Future<Output = Option<HostPath>> + use<> {
-    controller.observations.host_paths.start_probe(host.clone(), || {
-        let gateways = list_reachable_gateways(controller);
-        let (rpc, call) = (controller.context.rpc.clone(), ProbeHostPath { node: host.clone() });
-        async move {
-            let calls = gateways.iter().map(|gateway| rpc.send_call(&gateway.control_address, &call, PROBE_TIMEOUT));
-            join_all(calls).await.into_iter().flatten().max()
-        }
-    })
+    nodes.filter(|node| node.role == role && node.is_reachable).map(|node| node.value.clone()).collect()
 }
 
 pub struct Assessment {
@@ -150,10 +142,31 @@ pub struct Assessment {
     pub healthy_hosts: Option<Vec<NodeName>>,
 }
 
-/// Decides for the primary of `compute`. It collects evidence only until that proves a loss.
+/// Decides for the primary of `compute`.
 pub async fn assess_server(controller: &Controller, compute: &ComputeRecord) -> Result<Assessment> {
+    complete_assessment(controller, compute, observe_server(controller, compute)).await
+}
+
+/// Like `assess_server`, for a server that has not confirmed a route change for `duration`.
+pub async fn assess_unconfirmed_server(
+    controller: &Controller,
+    compute: &ComputeRecord,
+    duration: Duration,
+) -> Liveness {
+    let evidence = ServerEvidence { unconfirmed_duration: Some(duration), ..observe_server(controller, compute) };
+    match complete_assessment(controller, compute, evidence).await {
+        Ok(assessment) => assessment.liveness,
+        Err(_) => decide_liveness(controller.get_node_evidence(&compute.get_primary().node), Some(&evidence)),
+    }
+}
+
+/// Adds to `evidence` only until that proves a loss.
+async fn complete_assessment(
+    controller: &Controller,
+    compute: &ComputeRecord,
+    mut evidence: ServerEvidence,
+) -> Result<Assessment> {
     let primary = compute.get_primary();
-    let mut evidence = observe_server(controller, compute);
     // The host can return while the evidence is collected.
     let decide =
         |evidence: &ServerEvidence| decide_liveness(controller.get_node_evidence(&primary.node), Some(evidence));
@@ -163,7 +176,8 @@ pub async fn assess_server(controller: &Controller, compute: &ComputeRecord) -> 
         let comparison = compare_hosts(controller, compute, true).await?;
         (evidence.own_storage_fault, healthy_hosts) = (comparison.own_fault, Some(comparison.healthy_hosts));
     }
-    if decide(&evidence) != Liveness::Suspect || !(is_silent || evidence.own_storage_fault.is_some()) {
+    let needs_lease = is_silent || evidence.own_storage_fault.is_some() || evidence.unconfirmed_duration.is_some();
+    if decide(&evidence) != Liveness::Suspect || !needs_lease {
         return Ok(Assessment { liveness: decide(&evidence), healthy_hosts });
     }
     let mut path_probe = is_silent.then(|| Box::pin(start_path_probe(controller, &primary.node)));
@@ -188,7 +202,12 @@ pub async fn assess_server(controller: &Controller, compute: &ComputeRecord) -> 
             }
             else => break,
         }
-        evidence.is_fault_widespread = controller.observations.is_fault_widespread.load(Ordering::Relaxed);
+        evidence.is_fault_widespread = controller.observations.hosts.lock().is_fault_widespread();
+    }
+    if (evidence.host_path, evidence.lease) == (Some(HostPath::AcceptsConnections), Some(Lease::Renewed))
+        && decide(&evidence) != decide(&ServerEvidence { ignores_gateways: true, ..evidence })
+    {
+        evidence.ignores_gateways = is_ignoring_gateways(controller, &primary.node).await;
     }
     // The status of a silent host can be stale, so its storage is probed whether or not that reports a fault.
     if evidence.host_path == Some(HostPath::Answers)

@@ -1,10 +1,9 @@
 //! Finds out whether a host or its storage is at fault, by repeating its probes from other hosts.
 
 use std::collections::BTreeSet;
-use std::ops::Range;
 use std::time::Duration;
 
-use branchline_metadata::records::{ComputeRecord, NodeRecord};
+use branchline_metadata::records::{ComputeRecord, NodeRecord, NodeRole};
 use branchline_rpc::RpcClient;
 use branchline_rpc::calls::agent::{FindStorageFault, StorageFault};
 use branchline_rpc::calls::gateway::RelayStorageProbe;
@@ -12,7 +11,7 @@ use branchline_types::{BranchId, Error, NodeName, Result, ResultExt};
 use futures::future::{join_all, select_ok};
 use tokio::time::{Instant, sleep, timeout_at};
 
-use super::list_reachable_gateways;
+use super::{OVERLAP, OVERLAPPING_PROBE_COUNT, list_reachable_nodes};
 use crate::controller::Controller;
 use crate::liveness::{Comparison, ComparisonKey, OwnStorageFault};
 use crate::placement::{self, Priority};
@@ -23,8 +22,6 @@ const STORAGE_CHECK_TIMEOUT: Duration = Duration::from_secs(2);
 const MAX_COMPARED_HOSTS: usize = 8;
 /// An agent's probe fails after 450 ms. If its reply takes no longer than this, its requests were open throughout `OVERLAP`.
 const MAX_FAILED_PROBE_DURATION: Duration = Duration::from_millis(600);
-const OVERLAP: Range<Duration> = Duration::from_millis(150)..Duration::from_millis(350);
-const OVERLAPPING_PROBE_COUNT: u32 = 2;
 
 struct SuspectHost {
     node: NodeRecord,
@@ -87,7 +84,7 @@ pub async fn compare_hosts(
         let call = FindStorageFault { page_servers: key.page_servers.clone() };
         let other_hosts = key.other_hosts.iter().filter_map(find_node).collect();
         let suspect_host = key.suspect_host.as_ref().and_then(find_node).map(|node| SuspectHost {
-            relays: if node.is_reachable { Vec::new() } else { list_reachable_gateways(controller) },
+            relays: if node.is_reachable { Vec::new() } else { list_reachable_nodes(controller, NodeRole::Gateway) },
             node,
         });
         run_comparison(controller.context.rpc.clone(), call, suspect_host, other_hosts)

@@ -101,6 +101,7 @@ impl ComputeReconciler {
         let node = self.controller.nodes.get_record(&spec.node);
         let symptom = observe_server(&self.controller, &compute).symptom;
         if symptom.is_none()
+            && self.controller.observations.hosts.lock().is_stable(&spec.node)
             && status.as_ref().is_some_and(|status| matches!(status.state, ComputeState::Running { .. }))
         {
             self.move_limits.lock().record_healthy_server(branch, Instant::now());
