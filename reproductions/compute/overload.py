@@ -54,7 +54,10 @@ class Tenants:
         def have_committed():
             return all(len(self.writers[name].acknowledged_ids) >= count for name, count in expected_counts.items())
 
-        assert_true(wait_until(have_committed, timeout_seconds), f"not all of {names} made {commit_count} commits in {timeout_seconds} s")
+        assert_true(
+            wait_until(have_committed, timeout_seconds),
+            f"not all of {names} made {commit_count} commits in {timeout_seconds} s",
+        )
 
     def assert_no_disruption(self):
         for name, writer in self.writers.items():
@@ -178,7 +181,9 @@ def check_route_change_waits_for_a_slow_agent(context):
     run_query(cluster.get_uri("tenant-0/copy"), "SELECT")
     port = cluster.nodes[cluster.get_compute("tenant-0/main")["node"]]["control_port"]
     with drop_packets(*([f"tcp dport {port} tcp flags & psh == psh"] if context.should_inject_fault else [])):
-        move = start_thread(cluster.run_command, "endpoint", "set", "tenant-0", "reads", "--branch", "copy", "--restore-logins")
+        move = start_thread(
+            cluster.run_command, "endpoint", "set", "tenant-0", "reads", "--branch", "copy", "--restore-logins"
+        )
         tenants.assert_commits_continue(["tenant-0"], 50)
     assert_true(move.result(60).exit_code == 0, f"endpoint set: {move.result()}")
     tenants.assert_no_disruption()

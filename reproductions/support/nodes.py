@@ -92,6 +92,12 @@ def count_degraded_epochs(cluster):
     return sum(int(re.search(r"(?m)^branchline_log_degraded_epochs (\d+)", text)[1]) for text in texts)
 
 
+def count_etcd_requests(cluster):
+    ports = [cluster.nodes[name]["control_port"] for name in cluster.list_nodes("etcd")]
+    text = "".join(urlopen(f"http://127.0.0.1:{port}/metrics", timeout=5).read().decode() for port in ports)
+    return sum(map(float, re.findall(r'(?m)^grpc_server_started_total{grpc_method="Txn".* (.+)', text)))
+
+
 def restart_nodes(cluster, names, configuration=None):
     """Restart the nodes one at a time. With configuration, they read that text instead of the cluster's file."""
     original_configuration = cluster.configuration_path.read_text()
@@ -118,12 +124,12 @@ def stop_extra_node(process):
         kill_processes(processes)
 
 
-def start_extra_node(context, cluster, role, name, port, directory_name, configuration_path=None):
+def start_extra_node(context, cluster, role, name, port, directory_name, configuration_path=None, flags=()):
     """Start `branchline serve` with the control port `port` and the data port `port + 1`, and return its process."""
     command = [os.environ["BRANCHLINE_BINARY"], "serve", role, "--name", name]
     command += ["--config", configuration_path or cluster.configuration_path]
     command += ["--data-directory", cluster.directory / "nodes" / directory_name]
-    command += ["--control-port", port, "--data-port", port + 1]
+    command += ["--control-port", port, "--data-port", port + 1, *flags]
     log_file = context.enter_context((cluster.directory / "logs" / f"{directory_name}-extra.log").open("a"))
     process = psutil.Popen(list(map(str, command)), env=cluster.environment, stdout=log_file, stderr=log_file)
     context.callback(stop_extra_node, process)

@@ -6,7 +6,8 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use branchline_metadata::TableCache;
-use branchline_metadata::records::{NodeRecord, NodeRole, ShardMapRecord};
+use branchline_metadata::placement::list_page_servers;
+use branchline_metadata::records::{NodeRecord, ShardMapRecord};
 use branchline_page_protocol::{ShardRoute, ShardRoutes};
 use branchline_types::{DatabaseId, Error, ErrorKind, Result};
 use branchline_wire::Credential;
@@ -67,10 +68,7 @@ impl RouteTable {
         let silent_shards =
             map.shards.iter().zip(&shards).filter(|(_, route)| silent_addresses.contains(&route.address));
         for owner in BTreeSet::from_iter(silent_shards.map(|(shard, _)| &shard.node)) {
-            let nodes = self.nodes.list_records(&());
-            let eligible_nodes = nodes.iter().filter(|node| node.is_eligible_for(NodeRole::PageServer));
-            let names: Vec<_> = eligible_nodes.map(|node| node.name.clone()).collect();
-            for (index, secondary) in map.list_secondaries(owner, &names) {
+            for (index, secondary) in map.list_secondaries(owner, &list_page_servers(&self.nodes)) {
                 let secondary = self.nodes.get_record(secondary);
                 if let Some(secondary) = secondary.filter(|node| !silent_addresses.contains(&node.data_address)) {
                     shards[index].address.clone_from(&secondary.data_address);

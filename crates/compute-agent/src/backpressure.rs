@@ -119,6 +119,7 @@ pub async fn regulate_writer(
     let mut histories = HashMap::<ShardId, ProgressHistory>::new();
     let mut archive_history = ProgressHistory::default();
     let mut min_ingested_lsn = writer.get_start().lsn;
+    let mut checked_lsn = min_ingested_lsn;
     let mut is_limited = false;
     loop {
         tokio::time::sleep(POLL_INTERVAL).await;
@@ -132,6 +133,7 @@ pub async fn regulate_writer(
             && committed_lsn < min_ingested_lsn + INGEST_POLICY.target_lag_bytes / 8
         {
             histories.clear();
+            writer.wait_for_commit(std::mem::replace(&mut checked_lsn, committed_lsn)).await;
             continue;
         }
         let shards = poll_shards(&cluster.context.rpc, &cluster.routes, branch).await;

@@ -2,6 +2,7 @@
 
 use std::path::PathBuf;
 
+use branchline_metadata::records::Pool;
 use serde::Deserialize;
 
 use crate::isolation::PortRange;
@@ -19,4 +20,7 @@ pub struct Config {
     /// Ports of the servers, one each and two during a swap [default: 7500-7999; any free port on loopback]
     #[arg(long, value_name = "FIRST-LAST")]
     pub server_ports: Option<PortRange>,
+    /// Which servers this host runs: those of test branches, all others (production), or any
+    #[arg(long, value_name = "any|production|test", default_value_t)]
+    pub pool: Pool,
 }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use branchline_metadata::records::{BranchRecord, ComputeRecord, ReaderPinRecord};
-use branchline_metadata::{Metadata, Transaction};
+use branchline_metadata::{Metadata, Transaction, wait_before_retry};
 use branchline_rpc::calls::agent::StopIdleCompute;
 use branchline_types::{Result, Timestamp};
 use tokio::time::{sleep, timeout};
@@ -16,7 +16,6 @@ const POLL_INTERVAL: Duration = Duration::from_secs(5);
 /// Each probe forks a backend, and a host can have hundreds of idle servers. They are probed once in this many polls.
 pub const IDLE_POLLS_PER_PROBE: u32 = 12;
 const CLIENT_QUERY_TIMEOUT: Duration = Duration::from_secs(5);
-const RETRY_DELAY: Duration = Duration::from_millis(200);
 
 /// It never returns.
 pub async fn report_idleness(server: &Server, status: &StatusPublisher) {
@@ -95,6 +94,6 @@ async fn commit_idle_stop(metadata: &Metadata, call: &StopIdleCompute, deletion:
             Ok(has_ended) => return has_ended,
             Err(error) => tracing::debug!(branch = %call.branch, %error, "retrying an idle stop"),
         }
-        sleep(RETRY_DELAY).await;
+        wait_before_retry().await;
     }
 }

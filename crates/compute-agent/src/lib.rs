@@ -102,7 +102,8 @@ pub use crate::status::StatusPublisher;
 pub use crate::storage_probes::StorageProbes;
 
 /// Runs the agent until SIGTERM or SIGINT, then stops its servers cleanly. They start again with the agent.
-pub async fn run_service(context: NodeContext, listeners: Listeners, config: Config) -> Result<()> {
+pub async fn run_service(mut context: NodeContext, listeners: Listeners, config: Config) -> Result<()> {
+    context.health.pool = config.pool;
     let mut terminations = signal(SignalKind::terminate())?;
     let mut interrupts = signal(SignalKind::interrupt())?;
     let Listeners { control, data } = listeners;

@@ -1,17 +1,13 @@
 //! Publication of a compute's status. It runs apart from supervision, which must continue while etcd is unreachable.
 
-use std::time::Duration;
-
 use branchline_metadata::records::{BranchRecord, CacheStatus, ComputeState, ComputeStatusRecord};
-use branchline_metadata::{Metadata, Record, Transaction, Versioned};
+use branchline_metadata::{Metadata, Record, Transaction, Versioned, wait_before_retry};
 use branchline_types::{Result, Timestamp};
 use tokio::sync::watch;
 use tokio::task::JoinHandle;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::storage_probes::{DISK_FAULT, StorageProbes};
-
-const RETRY_DELAY: Duration = Duration::from_millis(200);
 
 /// Writes the latest status to etcd, and skips those that were superseded meanwhile.
 pub struct StatusPublisher {
@@ -109,7 +105,7 @@ async fn publish_statuses(metadata: Metadata, mut receiver: watch::Receiver<Comp
             Ok(()) => drop(receiver.changed().await),
             Err(error) => {
                 tracing::debug!(branch = %status.branch, %error, "retrying the publication of a compute status");
-                tokio::time::sleep(RETRY_DELAY).await;
+                wait_before_retry().await;
             }
         }
     }

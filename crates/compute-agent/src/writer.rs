@@ -14,7 +14,7 @@ use branchline_metadata::records::Incarnation;
 use branchline_types::{BranchId, ComputeId, Error, LogPosition, Lsn, Result};
 use bytes::Bytes;
 use parking_lot::Mutex;
-use tokio::sync::watch;
+use tokio::sync::{oneshot, watch};
 use tokio::time::timeout;
 use tokio_util::task::TaskTracker;
 use tokio_util::task::task_tracker::TaskTrackerToken;
@@ -32,6 +32,8 @@ struct Progress {
     server: Option<Arc<SharedServer>>,
     committed_position: LogPosition,
     lease_expiry_nanos: u64,
+    /// Dropped at the next commit. A busy server has none, so its commits wake no task.
+    commit_waiters: Vec<oneshot::Sender<()>>,
 }
 
 #[derive(Default)]
@@ -52,6 +54,7 @@ impl WriterObserver for Observer {
             Some(server) => server.set_committed_lsn(durable_lsn),
             None => drop(self.initial_commit_lsn.send_replace(durable_lsn)),
         }
+        progress.commit_waiters.clear();
     }
 
     fn report_lease(&self, expiry_nanos: u64) {
@@ -190,6 +193,17 @@ impl WalWriter {
 
     pub fn get_committed_position(&self) -> LogPosition {
         self.observer.progress.lock().committed_position
+    }
+
+    /// Returns once the committed position is no longer `lsn`.
+    pub async fn wait_for_commit(&self, lsn: Lsn) {
+        let add_waiter = || {
+            let (mut progress, (sender, receiver)) = (self.observer.progress.lock(), oneshot::channel());
+            (progress.committed_position.lsn == lsn).then(|| progress.commit_waiters.push(sender)).map(|()| receiver)
+        };
+        while let Some(receiver) = add_waiter() {
+            receiver.await.ok();
+        }
     }
 
     /// Appends the agent's own records. PostgreSQL must not be writing.

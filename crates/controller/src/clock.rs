@@ -121,6 +121,7 @@ mod tests {
             is_draining: false,
             faults: Default::default(),
             resources: None,
+            pool: Default::default(),
             version: String::new(),
             protocol_version: 0,
         };

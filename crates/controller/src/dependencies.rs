@@ -21,9 +21,14 @@ fn list_usable_hosts(controller: &Controller, branch: BranchId) -> Vec<NodeName>
     hosts
 }
 
+/// Returns the agents that accept production's servers.
 pub fn list_agents(controller: &Controller) -> Vec<NodeName> {
     let nodes = controller.nodes.list_records(&());
-    nodes.iter().filter(|node| node.is_eligible_for(NodeRole::ComputeAgent)).map(|node| node.name.clone()).collect()
+    nodes
+        .iter()
+        .filter(|node| node.is_eligible_for(NodeRole::ComputeAgent) && node.pool.accepts_server(false))
+        .map(|node| node.name.clone())
+        .collect()
 }
 
 /// Returns a predicate that is false for a host if a usable one matches `branch` better.

@@ -1,10 +1,13 @@
 //! Orders compute hosts for a new server. It performs no I/O.
 
+use branchline_metadata::placement::compute_rank;
+
 /// A host with this many starts in progress delays further ones.
 const BUSY_START_COUNT: usize = 8;
 
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub struct HostState {
+    pub failure_domain: String,
     pub server_count: usize,
     /// Those of its servers that do not run yet.
     pub start_count: usize,
@@ -19,9 +22,10 @@ pub struct HostState {
 
 impl HostState {
     /// The lowest is the best.
-    fn get_rank(self) -> impl Ord {
-        let load = self.server_count + self.start_count;
-        (self.has_lasting_fault, self.is_avoided, self.has_recent_fault, self.lacks_memory, load)
+    fn get_rank(&self, peer_domain: Option<&str>, counts_recent_fault: bool) -> impl Ord + use<> {
+        let has_recent_fault = self.has_recent_fault && counts_recent_fault;
+        let defects = (self.has_lasting_fault, self.is_avoided, has_recent_fault, self.lacks_memory);
+        compute_rank(defects, &self.failure_domain, peer_domain, self.server_count + self.start_count)
     }
 }
 
@@ -29,9 +33,9 @@ impl HostState {
 ///
 /// A recent fault counts only while the best host has few starts. Otherwise all servers of a lost host would go to the one
 /// host that has had no fault, and overload it. A start counts as a second server, which spreads them further.
-pub fn sort_hosts<N>(hosts: &mut [(N, HostState)]) {
-    hosts.sort_by_key(|(_, host)| host.get_rank());
+pub fn sort_hosts<N>(hosts: &mut [(N, HostState)], peer_domain: Option<&str>) {
+    hosts.sort_by_key(|(_, host)| host.get_rank(peer_domain, true));
     if hosts.first().is_some_and(|(_, host)| host.start_count >= BUSY_START_COUNT) {
-        hosts.sort_by_key(|(_, host)| HostState { has_recent_fault: false, ..*host }.get_rank());
+        hosts.sort_by_key(|(_, host)| host.get_rank(peer_domain, false));
     }
 }

@@ -51,6 +51,7 @@ mod passwords;
 mod placement;
 mod preconditions;
 mod production_history;
+mod rebalancing;
 mod recent_faults;
 mod reconcile;
 mod records;
@@ -104,6 +105,9 @@ pub struct Config {
     /// Servers that one compute agent may run; test branches may use 90% of them
     #[arg(long, default_value_t = Config::default().max_computes_per_agent)]
     pub max_computes_per_agent: usize,
+    /// How long production's servers must be spread unevenly before swaps even them out
+    #[arg(long, default_value_t = Config::default().rebalance_delay_seconds)]
+    pub rebalance_delay_seconds: u64,
     /// Logical size above which a shard is split, in MB
     #[arg(long, default_value_t = Config::default().max_shard_mb)]
     pub max_shard_mb: u64,
@@ -119,6 +123,7 @@ impl Default for Config {
             failure_timeout_millis: 1500,
             idle_timeout_seconds: 300,
             max_computes_per_agent: 250,
+            rebalance_delay_seconds: 120,
             max_shard_mb: 512 << 10,
             warming_mb_per_second: const { NonZeroU64::new(500).unwrap() },
         }

@@ -43,6 +43,12 @@ pub async fn drain_node(controller: &Controller, request: &RequestId, name: &str
             )));
         }
         if node.role == NodeRole::ComputeAgent {
+            for compute in controller.computes.list_records(&()) {
+                let priority = placement::Priority::from_record(controller, &compute);
+                if compute.get_primary().node == node.name && !peers.iter().any(|peer| priority.fits_pool(peer)) {
+                    return Err(Error::refused(format!("without {name}, {}", priority.build_pool_error())));
+                }
+            }
             crate::dependency_checks::check_drain(controller, &node.name).await?;
         }
         let draining = NodeRecord { is_draining: true, ..node.value.clone() };

@@ -4,7 +4,7 @@ use std::collections::{HashMap, HashSet};
 use std::time::{Duration, Instant};
 
 use branchline_metadata::Transaction;
-use branchline_metadata::records::{ComputeRecord, ComputeState, NodeRecord, NodeRole, Shard};
+use branchline_metadata::records::{ComputeRecord, ComputeState, NodeRecord, NodeRole, Pool, Shard};
 use branchline_rpc::Call;
 use branchline_types::{BranchId, Error, ErrorKind, NodeName, Result};
 use rand::seq::SliceRandom;
@@ -24,6 +24,30 @@ const RESERVATION_LIFETIME: Duration = Duration::from_secs(5);
 pub enum Priority {
     Production,
     TestBranch,
+    /// A test branch's server that already runs, and so may use the reserved capacity.
+    MovingTestBranch,
+}
+
+impl Priority {
+    pub fn for_move(is_test_branch: bool) -> Self {
+        if is_test_branch { Self::MovingTestBranch } else { Self::Production }
+    }
+
+    /// For a move of the primary of `compute`.
+    pub fn from_record(controller: &Controller, compute: &ComputeRecord) -> Self {
+        Self::for_move(compute.get_primary().is_test_branch && !controller.has_endpoint(compute.branch))
+    }
+
+    pub fn fits_pool(self, node: &NodeRecord) -> bool {
+        node.pool.accepts_server(self != Self::Production)
+    }
+
+    pub fn build_pool_error(self) -> Error {
+        let pool = if self == Self::Production { Pool::Production } else { Pool::Test };
+        Error::unavailable(format!(
+            "no compute agent with --pool {pool} or any accepts the server; see `branchline node list`"
+        ))
+    }
 }
 
 fn count_occurrences<'a>(nodes: impl Iterator<Item = &'a NodeName>) -> HashMap<NodeName, usize> {
@@ -115,10 +139,7 @@ pub fn reserve_compute_agent(
 ) -> Result<NodeName> {
     let mut reservations = controller.reservations.0.lock();
     reservations.retain(|other, (.., reserved_at)| *other != branch && reserved_at.elapsed() < RESERVATION_LIFETIME);
-    // A test branch's server that moves has production's priority.
-    let is_test_branch = priority == Priority::TestBranch
-        || controller.computes.get_record(&branch).is_some_and(|compute| compute.get_primary().is_test_branch);
-    let demand = CacheDemand::from_branch(controller, branch, is_test_branch);
+    let demand = CacheDemand::from_branch(controller, branch, priority != Priority::Production);
     let reserved: Vec<_> = reservations.values().map(|(node, demand, _)| (node.clone(), *demand)).collect();
     let mut agents = rank_agents(controller, priority, demand, avoided_node, &reserved)?;
     let is_matching = crate::dependencies::build_host_filter(controller, branch);
@@ -147,13 +168,39 @@ pub fn rank_agents(
     avoided_node: Option<&NodeName>,
     reservations: &[(NodeName, CacheDemand)],
 ) -> Result<Vec<NodeName>> {
+    rank_agents_beside(controller, priority, demand, avoided_node, reservations, None)
+}
+
+/// Like `rank_agents`, for a further server of the branch of `compute`, which should not fail together with its primary.
+pub fn rank_standby_hosts(controller: &Controller, compute: &ComputeRecord) -> Result<Vec<NodeName>> {
+    let demand = CacheDemand::from_branch(controller, compute.branch, false);
+    let domain = get_domain(controller, &compute.get_primary().node);
+    rank_agents_beside(controller, Priority::Production, demand, None, &[], Some(&domain))
+}
+
+pub fn get_domain(controller: &Controller, node: &NodeName) -> String {
+    controller.nodes.get_record(node).map_or_else(|| node.to_string(), |node| node.failure_domain.clone())
+}
+
+fn rank_agents_beside(
+    controller: &Controller,
+    priority: Priority,
+    demand: CacheDemand,
+    avoided_node: Option<&NodeName>,
+    reservations: &[(NodeName, CacheDemand)],
+    peer_domain: Option<&str>,
+) -> Result<Vec<NodeName>> {
     let capacity = match priority {
-        Priority::Production => controller.config.max_computes_per_agent,
+        Priority::Production | Priority::MovingTestBranch => controller.config.max_computes_per_agent,
         Priority::TestBranch => controller.config.max_computes_per_agent * TEST_BRANCH_CAPACITY_PERCENT / 100,
     };
     let Candidates(mut agents) = Candidates::load(controller, NodeRole::ComputeAgent);
     if agents.is_empty() {
         return Err(Error::unavailable("no compute agent is reachable; see `branchline node list`"));
+    }
+    agents.retain(|(node, _)| controller.nodes.get_record(node).is_some_and(|node| priority.fits_pool(&node)));
+    if agents.is_empty() {
+        return Err(priority.build_pool_error());
     }
     let reserved_counts = count_occurrences(reservations.iter().map(|(node, _)| node));
     agents.iter_mut().for_each(|(node, compute_count)| *compute_count += reserved_counts.get(node).unwrap_or(&0));
@@ -189,6 +236,7 @@ pub fn rank_agents(
     let start_counts = count_occurrences(starting_nodes.chain(reservations.iter().map(|(node, _)| node)));
     let describe_host = |(node, server_count)| {
         let state = HostState {
+            failure_domain: get_domain(controller, &node),
             server_count,
             start_count: start_counts.get(&node).copied().unwrap_or(0),
             has_lasting_fault: controller.recent_faults.has_lasting_fault(&node),
@@ -199,7 +247,7 @@ pub fn rank_agents(
         (node, state)
     };
     let mut hosts: Vec<_> = agents.into_iter().map(describe_host).collect();
-    sort_hosts(&mut hosts);
+    sort_hosts(&mut hosts, peer_domain);
     Ok(hosts.into_iter().map(|(node, _)| node).collect())
 }
 

@@ -199,6 +199,7 @@ pub fn build_nodes(controller: &Controller, nodes: &[Versioned<NodeRecord>]) -> 
             version: node.version.clone(),
             address: node.control_address.clone(),
             failure_domain: node.failure_domain.clone(),
+            pool: (node.role == NodeRole::ComputeAgent).then(|| node.pool.to_string()),
             reachable: node.is_reachable,
             draining: node.is_draining,
             faults: node.faults.iter().map(ToString::to_string).chain(etcd_fault).collect(),

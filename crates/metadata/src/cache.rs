@@ -89,8 +89,7 @@ pub struct TableCache<R> {
 }
 
 impl<R: Record> TableCache<R> {
-    pub(crate) async fn start(metadata: Metadata) -> Result<Self> {
-        let prefix = format_key::<R>(&());
+    pub(crate) async fn start(metadata: Metadata, prefix: String) -> Result<Self> {
         let (entries, revision) = metadata.get_store().list_entries(&prefix).await?;
         let (records, decoding_errors, subscribers) = Default::default();
         let mut table =

@@ -100,6 +100,12 @@ impl Metadata {
     /// Loads a table, and follows it until every clone of the cache is dropped. Create one per table and process.
     /// It waits for etcd.
     pub async fn watch_table<R: Record>(&self) -> Result<TableCache<R>> {
-        retry_while_unavailable(|| TableCache::start(self.clone())).await
+        self.watch_prefix(&()).await
+    }
+
+    /// Like `watch_table`, but etcd sends only the records under `prefix`.
+    pub async fn watch_prefix<R: Record>(&self, prefix: &impl RecordKey) -> Result<TableCache<R>> {
+        let prefix = format_key::<R>(prefix);
+        retry_while_unavailable(|| TableCache::start(self.clone(), prefix.clone())).await
     }
 }

@@ -24,6 +24,7 @@ mod cache;
 mod client;
 pub mod migrations;
 pub mod pins;
+pub mod placement;
 mod record;
 pub mod records;
 mod retry;

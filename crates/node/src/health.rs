@@ -6,8 +6,8 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use branchline_metadata::records::HostResources;
-use branchline_objects::build_probe_path;
+use branchline_metadata::records::{HostResources, Pool};
+use branchline_objects::{SuccessTimes, build_probe_path};
 use branchline_rpc::calls::LinkStatus;
 use branchline_rpc::define_call;
 use branchline_types::{Error, NodeName, Result};
@@ -15,7 +15,7 @@ use futures::future::select_ok;
 use object_store::{ObjectStore, ObjectStoreExt, PutPayload};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 pub const PROBE_INTERVAL: Duration = Duration::from_millis(500);
 pub const LINK_TIMEOUT: Duration = Duration::from_secs(1);
@@ -45,6 +45,7 @@ pub struct NodeHealth {
     pub(crate) has_etcd_alarm: Arc<AtomicBool>,
     is_bucket_unverified: Arc<AtomicBool>,
     pub(crate) resources: Option<HostResources>,
+    pub pool: Pool,
 }
 
 impl NodeHealth {
@@ -67,17 +68,32 @@ impl NodeHealth {
         !self.is_bucket_unverified.load(Ordering::Relaxed)
     }
 
-    /// It never returns.
-    pub async fn monitor_object_store(self, objects: Arc<dyn ObjectStore>, node: NodeName) {
-        let mut next_write_time = Instant::now();
+    /// Probes only what no real request has shown within the same interval. Only a probe ends a fault. It never returns.
+    pub async fn monitor_object_store(
+        self,
+        objects: Arc<dyn ObjectStore>,
+        node: NodeName,
+        get_success_times: impl Fn() -> SuccessTimes,
+    ) {
+        let (mut next_probe_time, mut next_write_time) = (Instant::now() + PROBE_INTERVAL, Instant::now());
         loop {
-            sleep(PROBE_INTERVAL).await;
+            sleep_until(next_probe_time).await;
+            let SuccessTimes { request, write } = get_success_times();
+            if !self.links.lock().is_object_store_unreachable {
+                next_write_time =
+                    write.map_or(next_write_time, |time| next_write_time.max(time + WRITE_PROBE_INTERVAL));
+                next_probe_time = request.map_or(next_probe_time, |time| next_write_time.min(time + PROBE_INTERVAL));
+                if next_probe_time > Instant::now() {
+                    continue;
+                }
+            }
             let should_write = Instant::now() >= next_write_time;
             let is_reachable = probe_object_store(&*objects, &node, should_write, LINK_TIMEOUT).await.is_ok();
             if should_write && is_reachable {
                 next_write_time = Instant::now() + WRITE_PROBE_INTERVAL;
             }
             self.links.lock().is_object_store_unreachable = !is_reachable;
+            next_probe_time = Instant::now() + PROBE_INTERVAL;
         }
     }
 
@@ -127,4 +143,24 @@ pub async fn probe_object_store(
         .map_err(|_| Error::unavailable(format!("no reply in {probe_timeout:?}")))?
         .map(drop)
         .map_err(Error::unavailable)
+}
+
+#[tokio::test(start_paused = true)]
+async fn real_writes_replace_the_probes_until_they_fail() {
+    use branchline_types::ClusterId;
+    let bucket = branchline_objects::Bucket::new(vec![Arc::new(object_store::memory::InMemory::new())]);
+    bucket.write_markers(ClusterId(1)).await.unwrap();
+    let (bucket, health, node) = (bucket.require_cluster(ClusterId(1)), NodeHealth::default(), NodeName::from("node"));
+    let objects = bucket.get_store();
+    tokio::spawn(health.clone().monitor_object_store(objects.clone(), node.clone(), bucket.watch_successes()));
+    for _ in 0..100 {
+        objects.put(&"layer".into(), PutPayload::new()).await.unwrap();
+        sleep(PROBE_INTERVAL / 2).await;
+    }
+    assert!(objects.head(&build_probe_path(&node)).await.is_err());
+    for refusal in [Some(Error::unavailable("closed")), None] {
+        bucket.set_refusal(refusal.clone());
+        sleep(PROBE_INTERVAL + LINK_TIMEOUT).await;
+        assert_eq!(health.links.lock().is_object_store_unreachable, refusal.is_some());
+    }
 }

@@ -150,6 +150,7 @@ impl NodeContext {
             is_draining: false,
             faults: Default::default(),
             resources: self.health.resources,
+            pool: self.health.pool,
         }
     }
 

@@ -2,10 +2,9 @@
 
 use std::io::Write;
 use std::path::Path;
-use std::time::Duration;
 
 use branchline_metadata::records::{NodeProcessRecord, NodeRecord};
-use branchline_metadata::{Transaction, Versioned, retry_while_unavailable};
+use branchline_metadata::{Transaction, Versioned, retry_while_unavailable, wait_before_retry};
 use branchline_types::{Error, Result};
 
 use crate::NodeContext;
@@ -14,7 +13,6 @@ use crate::NodeContext;
 const REPLACED_FILE_NAME: &str = "replaced";
 /// Holds the number of the last claim that a process on this data directory has made.
 const CLAIMED_FILE_NAME: &str = "claimed";
-const RETRY_DELAY: Duration = Duration::from_millis(200);
 
 /// Fails if the last process on `data_directory` has exited because another one took its name.
 pub fn check_not_replaced(data_directory: &Path) -> Result<()> {
@@ -123,9 +121,9 @@ impl NameClaim {
 
     pub(crate) async fn wait_for_replacement(&self) -> Error {
         let processes = loop {
-            match self.context.metadata.watch_table::<NodeProcessRecord>().await {
+            match self.context.metadata.watch_prefix::<NodeProcessRecord>(&self.context.name).await {
                 Ok(processes) => break processes,
-                Err(_) => tokio::time::sleep(RETRY_DELAY).await,
+                Err(_) => wait_before_retry().await,
             }
         };
         let successor = processes.wait_until(|processes| {

@@ -50,7 +50,7 @@ use object_store::{Certificate, ClientOptions, ObjectStore};
 pub use probe::build_probe_path;
 use prometheus_client::registry::Registry;
 use serde::{Deserialize, Serialize};
-pub use verified::UploadCheck;
+pub use verified::{SuccessTimes, UploadCheck};
 
 use crate::credentials::{Environment, add_credentials, read_process_variable};
 use crate::transport::InstrumentedConnector;

@@ -148,6 +148,16 @@ impl Bucket {
 pub struct ClusterBucket(Vec<VerifiedStore>);
 
 impl ClusterBucket {
+    /// The function returns the oldest of the endpoints' times, because one endpoint says nothing about another.
+    pub fn watch_successes(&self) -> impl Fn() -> crate::SuccessTimes + use<> {
+        let stores = self.0.clone();
+        move || {
+            let times = stores.iter().map(|store| *store.success_times.lock());
+            let request = times.clone().map(|times| times.request).min().flatten();
+            crate::SuccessTimes { request, write: times.map(|times| times.write).min().flatten() }
+        }
+    }
+
     pub fn get_store(&self) -> Arc<dyn ObjectStore> {
         combine_stores(self.0.iter().map(|store| Arc::new(store.clone()) as _).collect())
     }

@@ -14,8 +14,10 @@ use object_store::{
     PutOptions, PutPayload, PutResult, Result,
 };
 use parking_lot::Mutex;
+use tokio::time::Instant;
 
 use crate::marker::Marker;
+use crate::probe::is_probe_path;
 
 /// Runs before each upload, which its error prevents.
 #[async_trait]
@@ -33,6 +35,13 @@ fn convert_error(error: Error) -> object_store::Error {
     object_store::Error::Generic { store: "S3", source: error.into() }
 }
 
+/// When the latest successful requests began, other than probes.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct SuccessTimes {
+    pub request: Option<Instant>,
+    pub write: Option<Instant>,
+}
+
 /// Clones share the result of the verification.
 #[derive(Clone, Debug)]
 pub(crate) struct VerifiedStore {
@@ -42,6 +51,7 @@ pub(crate) struct VerifiedStore {
     /// Every request fails with it, whatever the marker says.
     refusal: Arc<Mutex<Option<Error>>>,
     upload_check: Arc<OnceLock<Arc<dyn UploadCheck>>>,
+    pub success_times: Arc<Mutex<SuccessTimes>>,
 }
 
 impl VerifiedStore {
@@ -52,6 +62,7 @@ impl VerifiedStore {
             is_verified: Arc::default(),
             refusal: Arc::default(),
             upload_check: Arc::default(),
+            success_times: Arc::default(),
         }
     }
 
@@ -81,6 +92,14 @@ impl VerifiedStore {
         self.refusal.lock().clone().map_or(Ok(&*self.store), |error| Err(convert_error(error)))
     }
 
+    fn record_success(&self, location: &Path, start_time: Instant, is_write: bool) {
+        if !is_probe_path(location) {
+            let mut times = self.success_times.lock();
+            times.request = times.request.max(Some(start_time));
+            times.write = times.write.max(is_write.then_some(start_time));
+        }
+    }
+
     fn open_verified_stream<T: 'static>(
         &self,
         open_stream: impl FnOnce(&dyn ObjectStore) -> BoxStream<'static, Result<T>> + Send + 'static,
@@ -103,7 +122,8 @@ impl ObjectStore for VerifiedStore {
         if let Some(check) = self.upload_check.get() {
             check.check_upload(location).await.map_err(convert_error)?;
         }
-        store.put_opts(location, payload, options).await
+        let start_time = Instant::now();
+        store.put_opts(location, payload, options).await.inspect(|_| self.record_success(location, start_time, true))
     }
 
     async fn put_multipart_opts(
@@ -115,7 +135,8 @@ impl ObjectStore for VerifiedStore {
     }
 
     async fn get_opts(&self, location: &Path, options: GetOptions) -> Result<GetResult> {
-        self.get_verified_store().await?.get_opts(location, options).await
+        let (store, start_time) = (self.get_verified_store().await?, Instant::now());
+        store.get_opts(location, options).await.inspect(|_| self.record_success(location, start_time, false))
     }
 
     fn delete_stream(&self, locations: BoxStream<'static, Result<Path>>) -> BoxStream<'static, Result<Path>> {

@@ -17,6 +17,7 @@ use futures::future::{join_all, try_join_all};
 
 use crate::attachment::Attachments;
 use crate::maintenance::visit_branches;
+use crate::manifest_versions::ListManifestVersions;
 use crate::preload::preload_shard;
 use crate::state::document::VersionedDocument;
 use crate::state::relations::Relations;
@@ -42,6 +43,7 @@ pub fn build_routes(attachments: Arc<Attachments>) -> Router {
         })
         .add_handler(|attachments, FlushDatabase { database }| flush_database(attachments, database))
         .add_handler(|attachments, CleanUpDatabase { database }| clean_up_database(attachments, database))
+        .add_handler(list_manifest_versions)
         .into_routes(&cluster_secret)
 }
 
@@ -129,4 +131,13 @@ async fn clean_up_database(attachments: Arc<Attachments>, database: DatabaseId) 
     try_join_all(shards.iter().map(|shard| shard.run_while_attached(shard.clean_history(CleanupEffort::Full)))).await?;
     // Each shard must finish its scan, because it alone can report the damage that fails the others' scans.
     join_all(shards.iter().map(|shard| shard.run_while_attached(shard.remove_orphans()))).await.into_iter().collect()
+}
+
+async fn list_manifest_versions(attachments: Arc<Attachments>, call: ListManifestVersions) -> Result<Vec<Option<u64>>> {
+    let get_version = |(database, id)| {
+        let shards = attachments.get_shards(database);
+        let shard = shards.iter().find(|shard| shard.get_record().id == id)?;
+        Some(shard.registry.manifest_version.load(Ordering::Relaxed))
+    };
+    Ok(call.shards.into_iter().map(get_version).collect())
 }

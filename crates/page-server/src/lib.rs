@@ -16,6 +16,7 @@ mod history;
 mod ingest;
 mod keys;
 mod maintenance;
+mod manifest_versions;
 mod metrics;
 mod partial;
 mod preload;
@@ -55,6 +56,7 @@ struct Node {
     horizons: TableCache<HorizonRecord>,
     reader_pins: TableCache<ReaderPinRecord>,
     replicas: replicas::Replicas,
+    manifest_versions: manifest_versions::ManifestVersions,
     background_read_permits: Semaphore,
     threads: serve::ConnectionThreads,
     metrics: Metrics,
@@ -94,6 +96,7 @@ pub async fn run_service(context: NodeContext, listeners: Listeners, config: Con
         horizons,
         reader_pins,
         replicas: Default::default(),
+        manifest_versions: Default::default(),
         background_read_permits: Semaphore::new(serve::MAX_DEFERRED_BACKGROUND_READS),
         threads,
         metrics,

@@ -1,6 +1,7 @@
 //! Publishing manifests through etcd, which fences a shard's previous owners.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use async_trait::async_trait;
 use branchline_log::LogClient;
@@ -21,6 +22,8 @@ pub struct EtcdRegistry {
     pub shard: Shard,
     /// A shard map that names this generation. Publication requires that it is still the current one.
     confirmed_map: Mutex<Option<Arc<Versioned<ShardMapRecord>>>>,
+    /// See `ListManifestVersions`. It starts at random, so that two attachments of a shard share no value.
+    pub manifest_version: AtomicU64,
 }
 
 pub fn build_pointer(record: &ManifestRecord) -> ManifestPointer {
@@ -35,6 +38,7 @@ impl EtcdRegistry {
             database,
             shard,
             confirmed_map: Mutex::default(),
+            manifest_version: AtomicU64::new(rand::random()),
         }
     }
 
@@ -129,7 +133,7 @@ impl ManifestRegistry for EtcdRegistry {
             )?;
             let current = record.as_ref().map(|record| build_pointer(record));
             if current.as_ref() == Some(next) {
-                return Ok(());
+                break;
             }
             if current.as_ref() != previous {
                 return Err(Error::fenced(format!(
@@ -149,9 +153,11 @@ impl ManifestRegistry for EtcdRegistry {
             let is_committed = self.metadata.commit_transaction(transaction).await?.is_some();
             *self.confirmed_map.lock() = is_committed.then_some(map);
             if is_committed {
-                return Ok(());
+                break;
             }
         }
+        self.manifest_version.fetch_add(1, Ordering::Relaxed);
+        Ok(())
     }
 
     async fn wait_for_backup(&self) -> Result<()> {

@@ -79,11 +79,17 @@ impl AttachedShard {
     /// Runs until the replica must be attached again, and then cancels it.
     pub async fn adopt_manifests(self: Arc<Self>) {
         let _lifetime_guard = self.lifetime.drop_guard_ref();
+        let mut adopted_version = None;
         loop {
-            timeout(MAX_ADOPTION_INTERVAL, self.manifest_change.notified()).await.ok();
+            let is_notified = timeout(MAX_ADOPTION_INTERVAL, self.manifest_change.notified()).await.is_ok();
+            let version = self.node.manifest_versions.get_version(self.registry.database, self.get_record().id);
+            if std::mem::replace(&mut adopted_version, version) == version && version.is_some() && !is_notified {
+                continue;
+            }
             for branch in self.list_open_branches() {
                 let Err(error) = branch.store.adopt_manifest().await else { continue };
                 tracing::debug!(branch = %branch.id, shard = %self.get_record().id, %error, "a manifest was not adopted");
+                adopted_version = None;
                 if error.kind == ErrorKind::Fenced {
                     return;
                 }

@@ -2,12 +2,14 @@
 //!
 //! The disk cache is keyed by immutable object, so filling it needs no ownership. Running branches also get a replica.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
-use branchline_metadata::records::{NodeRole, Shard};
+use branchline_metadata::Revision;
+use branchline_metadata::placement::{PageServer, list_page_servers};
+use branchline_metadata::records::{Shard, ShardMapRecord};
 use branchline_page_store::{LayerMirror, ManifestRegistry};
 use branchline_types::{BranchId, DatabaseId, ShardId};
 use tokio::sync::watch;
@@ -20,20 +22,40 @@ use crate::shard::AttachedShard;
 
 const REFRESH_INTERVAL: Duration = Duration::from_secs(5);
 
-type Mirrors = HashMap<(BranchId, ShardId), LayerMirror>;
+/// Each with the owner's manifest version from before its last complete refresh.
+type Mirrors = HashMap<(BranchId, ShardId), (LayerMirror, Option<u64>)>;
 
-fn list_secondary_shards(node: &Node) -> Vec<(DatabaseId, Shard)> {
-    let nodes = node.log.get_nodes().list_records(&());
-    let eligible_nodes = nodes.iter().filter(|node| node.is_eligible_for(NodeRole::PageServer));
-    let names: Vec<_> = eligible_nodes.map(|node| node.name.clone()).collect();
-    let mut shards = Vec::new();
-    for map in node.shard_maps.list_records(&()) {
-        let owners: HashSet<_> = map.shards.iter().map(|shard| &shard.node).collect();
-        let secondaries = owners.into_iter().flat_map(|owner| map.list_secondaries(owner, &names));
-        let own_secondaries = secondaries.filter(|(_, name)| **name == node.context.name);
-        shards.extend(own_secondaries.map(|(index, _)| (map.database, map.shards[index].clone())));
+/// This node's secondary shards. Finding them hashes every pair of a shard and a page server, so they are cached.
+#[derive(Default)]
+struct SecondaryShards {
+    page_servers: Vec<PageServer>,
+    /// By the database and the revision of its shard map.
+    shards: BTreeMap<(DatabaseId, Revision), Vec<Shard>>,
+}
+
+impl SecondaryShards {
+    fn refresh_shards(mut self, node: &Node) -> Self {
+        let page_servers = list_page_servers(node.log.get_nodes());
+        if page_servers != self.page_servers {
+            self.shards.clear();
+        }
+        let find_shards = |map: &ShardMapRecord| {
+            let owners: HashSet<_> = map.shards.iter().map(|shard| &shard.node).collect();
+            let secondaries = owners.into_iter().flat_map(|owner| map.list_secondaries(owner, &page_servers));
+            let own_secondaries = secondaries.filter(|(_, name)| **name == node.context.name);
+            own_secondaries.map(|(index, _)| map.shards[index].clone()).collect()
+        };
+        let shards = node.shard_maps.list_records(&()).into_iter().map(|map| {
+            let key = (map.database, map.revision);
+            (key, self.shards.remove(&key).unwrap_or_else(|| find_shards(&map)))
+        });
+        Self { shards: shards.collect(), page_servers }
     }
-    shards
+
+    fn list_shards(&self) -> Vec<(DatabaseId, Shard)> {
+        let entries = self.shards.iter();
+        entries.flat_map(|((database, _), shards)| shards.iter().map(|shard| (*database, shard.clone()))).collect()
+    }
 }
 
 /// Returns the branches that endpoints point to and that have a writer.
@@ -68,17 +90,21 @@ async fn refresh_mirrors(node: &Node, shards: Vec<(DatabaseId, Shard)>, mut prev
         let endpoints = node.endpoints.list_records(&database);
         let registry = EtcdRegistry::new(node, database, shard);
         let shard = registry.shard.id;
+        let version = node.manifest_versions.get_version(database, shard);
         let mut remaining_bytes = share_bytes;
         for branch in list_lineages(node, endpoints.iter().map(|endpoint| endpoint.branch).collect()) {
-            let mut mirror = previous.remove(&(branch, shard)).unwrap_or_default();
+            let (mut mirror, mirrored_version) = previous.remove(&(branch, shard)).unwrap_or_default();
             let previous_pointer = mirror.get_pointer().cloned();
             let mirror_branch = async {
-                match registry.load_manifest(branch).await? {
+                let is_current = version.is_some() && version == mirrored_version;
+                match if is_current { previous_pointer.clone() } else { registry.load_manifest(branch).await? } {
                     Some(pointer) => node.store.mirror_layers(&mut mirror, branch, pointer, remaining_bytes).await,
                     None => Ok(0),
                 }
             };
-            match mirror_branch.await {
+            let result = mirror_branch.await;
+            let mirrored_version = version.filter(|_| result.is_ok());
+            match result {
                 Ok(byte_count) => remaining_bytes = remaining_bytes.saturating_sub(byte_count),
                 Err(error) => tracing::debug!(%branch, %shard, %error, "a secondary's layers were not refreshed"),
             }
@@ -87,7 +113,7 @@ async fn refresh_mirrors(node: &Node, shards: Vec<(DatabaseId, Shard)>, mut prev
                     node.replicas.list_shards(database).into_iter().find(|replica| replica.get_record().id == shard);
                 replica.inspect(|replica| replica.manifest_change.notify_one());
             }
-            mirrors.insert((branch, shard), mirror);
+            mirrors.insert((branch, shard), (mirror, mirrored_version));
         }
         total_bytes += share_bytes - remaining_bytes;
     }
@@ -98,14 +124,16 @@ async fn refresh_mirrors(node: &Node, shards: Vec<(DatabaseId, Shard)>, mut prev
 pub async fn follow_secondary_shards(node: Arc<Node>) -> Infallible {
     let (sender, mut receiver) = watch::channel(Vec::new());
     let list_shards = async {
+        let mut secondaries = SecondaryShards::default();
         loop {
             tokio::time::sleep(REFRESH_INTERVAL).await;
-            // It hashes every pair of a shard and a page server.
             let task_node = node.clone();
-            if let Ok(shards) = tokio::task::spawn_blocking(move || list_secondary_shards(&task_node)).await {
-                refresh_replicas(&node, &shards);
-                sender.send_replace(shards);
-            }
+            let refresh = tokio::task::spawn_blocking(move || secondaries.refresh_shards(&task_node));
+            secondaries = refresh.await.unwrap_or_default();
+            let shards = secondaries.list_shards();
+            refresh_replicas(&node, &shards);
+            node.manifest_versions.fetch_versions(&node.context.rpc, node.log.get_nodes(), &shards).await;
+            sender.send_replace(shards);
         }
     };
     // A download can take hours, and the replicas must not wait for it.

@@ -56,6 +56,7 @@ async fn serve_node(name: NodeName, role: NodeRole, metadata: Metadata, secret: 
         is_draining: false,
         faults: Default::default(),
         resources: None,
+        pool: Default::default(),
         version: String::new(),
         protocol_version: NODE_PROTOCOL_VERSION,
     };

@@ -2,15 +2,11 @@
 //!
 //! After the loss of etcd, only the log servers in the backup are searched for commits that the backup missed.
 
-use std::time::Duration;
-
-use branchline_metadata::Transaction;
 use branchline_metadata::records::{EnrollmentRecord, NodeRecord};
+use branchline_metadata::{Transaction, wait_before_retry};
 use branchline_metadata_backup::{UploadTrigger, back_up_metadata};
 use branchline_node::NodeContext;
 use branchline_types::Result;
-
-const RETRY_INTERVAL: Duration = Duration::from_millis(250);
 
 async fn try_enroll_log_server(context: &NodeContext) -> Result<()> {
     let NodeContext { metadata, name, .. } = context;
@@ -39,6 +35,6 @@ pub async fn enroll_log_server(context: &NodeContext) -> Result<()> {
             }
             result => return result,
         }
-        tokio::time::sleep(RETRY_INTERVAL).await;
+        wait_before_retry().await;
     }
 }

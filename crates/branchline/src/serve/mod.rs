@@ -177,7 +177,8 @@ impl<C: clap::Args> ServeArguments<C> {
             enrollment::enroll_log_server(&context).await?;
         }
         if role != NodeRole::Gateway {
-            tokio::spawn(context.health.clone().monitor_object_store(context.objects.clone(), context.name.clone()));
+            let NodeContext { health, objects, name, .. } = context.clone();
+            tokio::spawn(health.monitor_object_store(objects, name, membership.bucket.watch_successes()));
         }
         if role == NodeRole::Controller {
             tokio::spawn(context.clone().monitor_etcd_status(etcd));

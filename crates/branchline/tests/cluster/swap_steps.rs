@@ -60,6 +60,7 @@ impl ManualSwap {
     async fn repeat_attempts(&self, replacement_address: String, gateway_addresses: Vec<String>) {
         let old = self.record.get_primary();
         let request = AttemptSwitch {
+            keeps_connections: false,
             compute: old.id,
             replacement: self.new.id,
             replacement_address,

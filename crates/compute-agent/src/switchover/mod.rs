@@ -181,6 +181,14 @@ impl Attempt<'_> {
                 "{count} transactions stayed open, which --force would roll back: {names}"
             )));
         }
+        if self.call.keeps_connections {
+            let lists = [&report.unmovable, &report.direct_connections, &processes.list_jobs("it is a job").await?];
+            let ended_count = lists.iter().map(|list| list.len()).sum::<usize>();
+            if ended_count + report.reader_pids.len() + report.listener_count + self.call.unreachable_gateways.len() > 0
+            {
+                return Err(Error::refused("the server stays, because a swap could end a connection or a job"));
+            }
+        }
         let can_end_writers = self.is_force_due();
         match processes.list_unreported_writers(&report, &self.call.unreachable_gateways).await {
             Ok(writers) if writers.is_empty() || can_end_writers => report.blockers.extend(writers),

@@ -13,6 +13,8 @@ pub struct Node {
     pub version: String,
     pub address: String,
     pub failure_domain: String,
+    /// For a compute agent: `any`, `production` or `test`.
+    pub pool: Option<String>,
     pub reachable: bool,
     pub draining: bool,
     /// What keeps a reachable node from doing its job, such as `cannot reach etcd`.

@@ -68,7 +68,13 @@ pub async fn compare_hosts(
     let primary = current.get_primary();
     // Most comparisons move nothing, so they reserve no capacity.
     let demand = CacheDemand::from_branch(controller, current.branch, primary.is_test_branch);
-    let mut hosts = placement::rank_agents(controller, Priority::Production, demand, Some(&primary.node), &[])?;
+    let mut hosts = placement::rank_agents(
+        controller,
+        Priority::from_record(controller, current),
+        demand,
+        Some(&primary.node),
+        &[],
+    )?;
     if hosts.len() > 1 {
         hosts.retain(|node| *node != primary.node);
     }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use branchline_metadata::Versioned;
-use branchline_metadata::records::{ComputeRecord, ComputeSpec, ComputeState, EndpointRecord, NodeRole};
+use branchline_metadata::records::{ComputeRecord, ComputeSpec, ComputeState, EndpointRecord, NodeRecord, NodeRole};
 use branchline_types::{BranchId, DatabaseId, Result, Timestamp};
 use parking_lot::Mutex;
 
@@ -75,7 +75,9 @@ impl ComputeReconciler {
         observe_cluster(&self.controller);
         for compute in computes {
             let idle_limit = (!production_branches.contains(&compute.branch)).then_some(idle_limit);
-            let has_other_agent = agents.iter().any(|agent| agent.name != compute.get_primary().node);
+            let priority = Priority::from_record(&self.controller, &compute);
+            let has_other_agent =
+                agents.iter().any(|agent| agent.name != compute.get_primary().node && priority.fits_pool(agent));
             self.reconcile_compute(compute, idle_limit, has_other_agent);
         }
         self.complete_route_changes();
@@ -114,6 +116,9 @@ impl ComputeReconciler {
             && spec.is_test_branch
             && CacheDemand::is_larger_for_production(&self.controller, branch);
 
+        let must_leave =
+            |node: &NodeRecord| node.is_draining || !Priority::from_record(&self.controller, &compute).fits_pool(node);
+
         if is_idle && compute.get_replacement().is_none() && symptom.is_none() {
             self.idle_stops
                 .start_step(branch, |controller| async move { stop_idle_compute(&controller, &compute).await });
@@ -131,7 +136,7 @@ impl ComputeReconciler {
         } else if compute.get_replacement().is_some_and(|new| !self.controller.is_reachable(&new.spec.node)) {
             self.failovers
                 .start_step(branch, |controller| async move { abandon_lost_successor(&controller, &compute).await });
-        } else if needs_larger_cache || (node.is_some_and(|node| node.is_draining) && has_other_agent) {
+        } else if needs_larger_cache || (node.is_some_and(|node| must_leave(&node)) && has_other_agent) {
             self.swaps.start_step(branch, |controller| async move { move_compute(&controller, &compute).await });
         }
     }

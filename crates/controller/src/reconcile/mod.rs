@@ -10,6 +10,7 @@ mod metrics;
 mod probes;
 mod replacements;
 mod restored_logs;
+mod server_balance;
 mod shards;
 mod splits;
 mod standbys;
@@ -41,6 +42,7 @@ pub async fn run_reconcilers(controller: Arc<Controller>) -> Infallible {
     let leadership = Arc::new(Leadership::default());
     let mut compute_reconciler = computes::ComputeReconciler::new(controller.clone());
     let mut shard_reconciler = shards::ShardReconciler::new(controller.clone());
+    let mut server_balancer = server_balance::ServerBalancer::new(controller.clone());
     let mut expiry_reconciler = expiry::ExpiryReconciler::new(controller.clone());
     let mut cleanup_reconciler = cleanup::CleanupReconciler::new(controller.clone());
     let mut split_reconciler = splits::SplitReconciler::new(controller.clone());
@@ -81,6 +83,7 @@ pub async fn run_reconcilers(controller: Arc<Controller>) -> Infallible {
         never = repeat_as_leader(&leadership, SLOW_INTERVAL, || login_reconciler.start_steps()) => never,
         never = repeat_as_leader(&leadership, SLOW_INTERVAL, || timeline_reconciler.start_steps()) => never,
         never = repeat_as_leader(&leadership, SLOW_INTERVAL, || standby_reconciler.start_steps()) => never,
+        never = repeat_as_leader(&leadership, SLOW_INTERVAL, || server_balancer.start_steps()) => never,
         never = leadership.run_in_each_term(|| crate::operations::execute_operations(&controller)) => never,
         never = leadership.run_election(&controller) => never,
         never = probes::run_probes(&controller, &leadership) => never,
@@ -140,6 +143,10 @@ impl<K: Clone + Debug + Eq + Hash + Send + 'static> StepRunner<K> {
     fn new(controller: &Arc<Controller>, description: &'static str, max_concurrency: usize) -> Self {
         let permits = Arc::new(Semaphore::new(max_concurrency));
         Self { controller: controller.clone(), description, active_keys: Arc::default(), permits }
+    }
+
+    fn is_idle(&self) -> bool {
+        self.active_keys.lock().is_empty()
     }
 
     /// Does nothing while the previous step for `key` is queued or running.

@@ -67,8 +67,13 @@ pub async fn replace_lost_server(
         let primary = match find_usable_standby(controller, current) {
             Some(standby) if hosts.is_none_or(|hosts| hosts.contains(&standby.node)) => standby.clone(),
             _ => {
-                let node =
-                    placement::reserve_compute_agent(controller, branch, Priority::Production, Some(&old.node), hosts)?;
+                let node = placement::reserve_compute_agent(
+                    controller,
+                    branch,
+                    Priority::from_record(controller, current),
+                    Some(&old.node),
+                    hosts,
+                )?;
                 ComputeSpec { id: ComputeId(rand::random()), node, ..old.clone() }
             }
         };

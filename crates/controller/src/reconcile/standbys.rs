@@ -4,7 +4,7 @@ use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use branchline_metadata::records::{ComputeRecord, ComputeSpec};
+use branchline_metadata::records::{ComputeRecord, ComputeSpec, NodeRole};
 use branchline_metadata::{Transaction, Versioned};
 use branchline_types::{BranchId, ComputeId, NodeName, Result};
 
@@ -12,8 +12,7 @@ use super::StepRunner;
 use crate::controller::Controller;
 use crate::endpoints::WRITES_ENDPOINT;
 use crate::observer::find_storage_fault;
-use crate::placement::{self, Priority};
-use crate::reservations::CacheDemand;
+use crate::placement::{self, get_domain};
 use crate::standbys::find_usable_standby;
 
 /// A new host must load the whole hot set, so a standby outlasts a brief fault of its own.
@@ -42,9 +41,13 @@ impl StandbyReconciler {
 
     pub fn start_steps(&mut self) {
         let earlier_faults = std::mem::take(&mut self.fault_start_times);
+        let mut agents = self.controller.nodes.list_records(&());
+        agents.retain(|node| node.is_eligible_for(NodeRole::ComputeAgent) && node.pool.accepts_server(false));
+        let has_several_domains = agents.iter().any(|agent| agent.failure_domain != agents[0].failure_domain);
         for compute in self.controller.computes.list_records(&()) {
             if let Some(standby) = compute.get_standby()
-                && find_usable_standby(&self.controller, &compute).is_none()
+                && (find_usable_standby(&self.controller, &compute).is_none()
+                    || (has_several_domains && shares_domain(&self.controller, &compute, &standby.node)))
             {
                 let start_time = earlier_faults.get(&standby.id).copied().unwrap_or_else(Instant::now);
                 self.fault_start_times.insert(standby.id, start_time);
@@ -74,10 +77,15 @@ impl StandbyReconciler {
     }
 }
 
+fn shares_domain(controller: &Controller, compute: &ComputeRecord, node: &NodeName) -> bool {
+    get_domain(controller, node) == get_domain(controller, &compute.get_primary().node)
+}
+
 /// Returns a host that runs no server of the branch, and reaches its storage. So a storage outage moves no standby.
 async fn find_other_host(controller: &Controller, current: &ComputeRecord) -> Option<NodeName> {
-    let demand = CacheDemand::from_branch(controller, current.branch, false);
-    let mut hosts = placement::rank_agents(controller, Priority::Production, demand, None, &[]).ok()?;
+    let mut hosts = placement::rank_standby_hosts(controller, current).ok()?;
+    let is_usable = find_usable_standby(controller, current).is_some();
+    hosts.retain(|host| !is_usable || !shares_domain(controller, current, host));
     hosts.retain(|host| current.iterate_specs().all(|spec| spec.node != *host));
     let is_matching = crate::dependencies::build_host_filter(controller, current.branch);
     // A standby without a matching host would otherwise move from one to the next.

@@ -38,6 +38,8 @@ use crate::{computes, names};
 
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(300);
 const DEFAULT_FORCED_DRAIN_TIMEOUT: Duration = Duration::from_secs(10);
+/// It ends before a drain would hold clients on account of long transactions.
+const REBALANCING_TIMEOUT: Duration = Duration::from_secs(30);
 const INITIAL_PROGRESS: &str = "the replacement is starting";
 /// A swap renews its replacement much more often.
 const REPLACEMENT_LIFETIME: Duration = Duration::from_secs(30);
@@ -50,6 +52,23 @@ pub async fn swap_compute(
     request: &RequestId,
     branch: BranchId,
     options: &SwapCompute,
+) -> Result<Option<SwapSummary>> {
+    run_swap(controller, request, branch, options, false).await
+}
+
+/// Swaps a server that nobody has asked to move. So it is `Refused` if that could end a connection.
+pub async fn rebalance_server(controller: &Controller, branch: BranchId, node: &NodeName) -> Result<()> {
+    let timeout_millis = Some(REBALANCING_TIMEOUT.as_millis() as u64);
+    let options = SwapCompute { node: Some(node.to_string()), timeout_millis, ..SwapCompute::default() };
+    run_swap(controller, &RequestId::generate(), branch, &options, true).await.map(drop)
+}
+
+async fn run_swap(
+    controller: &Controller,
+    request: &RequestId,
+    branch: BranchId,
+    options: &SwapCompute,
+    keeps_connections: bool,
 ) -> Result<Option<SwapSummary>> {
     let timeout = options.timeout_millis.map_or(DEFAULT_TIMEOUT, Duration::from_millis);
     let drain_timeout =
@@ -68,6 +87,7 @@ pub async fn swap_compute(
                 id,
                 is_forced: options.force,
                 accepts_collation_change: options.accept_collation_change,
+                keeps_connections,
                 drain_timeout,
                 deadline,
             }
@@ -205,10 +225,11 @@ async fn choose_spec(
     let is_test_branch = old.is_some_and(|old| old.is_test_branch) && !controller.has_endpoint(branch.id);
     let demand = CacheDemand::from_branch(controller, branch.id, is_test_branch);
     let standby = standby.filter(|standby| !placement::has_healthier_peer(controller, &standby.node));
-    let rank_agents =
-        || placement::rank_agents(controller, Priority::Production, demand, old.map(|spec| &spec.node), &[]);
+    let rank_agents = || {
+        placement::rank_agents(controller, Priority::for_move(is_test_branch), demand, old.map(|spec| &spec.node), &[])
+    };
     let mut hosts = match (&options.node, standby) {
-        (Some(name), _) => vec![check_agent(controller, name).await?],
+        (Some(name), _) => vec![check_agent(controller, name, is_test_branch).await?],
         // The replacement loads its cache from that host's disk.
         (None, Some(standby)) => [vec![standby.node.clone()], rank_agents().unwrap_or_default()].concat(),
         (None, None) => rank_agents()?,
@@ -226,11 +247,14 @@ async fn choose_spec(
     Ok(ComputeSpec { id: ComputeId(rand::random()), node, postgres_directory, is_test_branch })
 }
 
-async fn check_agent(controller: &Controller, name: &str) -> Result<NodeName> {
+async fn check_agent(controller: &Controller, name: &str, is_test_branch: bool) -> Result<NodeName> {
     let node = names::find_node(controller, name).await?;
     if !node.is_eligible_for(NodeRole::ComputeAgent) {
         let reason = "is not a reachable, undrained compute agent; see `branchline node list`";
         return Err(Error::refused(format!("node {name} {reason}")));
+    }
+    if !node.pool.accepts_server(is_test_branch) {
+        return Err(Error::refused(format!("node {name} has --pool {}, which excludes this server", node.pool)));
     }
     Ok(node.value.name)
 }

@@ -8,7 +8,7 @@ use branchline_metadata::{TableCache, Transaction};
 use branchline_rpc::calls::agent::{AttemptSwitch, PrimaryState, SwitchOutcome};
 use branchline_rpc::calls::gateway::CancelSwap;
 use branchline_rpc::calls::swap_timeouts::{CALL_TIMEOUT, MAX_ATTEMPT_OVERHEAD, PROMOTION_CALL_TIMEOUT};
-use branchline_types::{BranchId, ComputeId, Error, NodeName, Result};
+use branchline_types::{BranchId, ComputeId, Error, ErrorKind, NodeName, Result};
 use futures::future::join_all;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};
@@ -36,6 +36,7 @@ pub struct Switchover<'a> {
     /// Open transactions do not prevent the switch.
     pub is_forced: bool,
     pub accepts_collation_change: bool,
+    pub keeps_connections: bool,
     /// How long one attempt waits for open transactions.
     pub drain_timeout: Duration,
     pub deadline: Instant,
@@ -110,7 +111,10 @@ impl Switchover<'_> {
             let outcome =
                 self.attempt_switch(record.get_primary(), spec, drain_time, unreported_writer_timeout, deadline).await;
             // A failed replacement has no faulty status, and the next swap would choose its host again.
-            let outcome = outcome.inspect_err(|_| self.controller.recent_faults.record_failure(&spec.node))?;
+            if outcome.as_ref().is_err_and(|error| !self.keeps_connections || error.kind != ErrorKind::Refused) {
+                self.controller.recent_faults.record_failure(&spec.node);
+            }
+            let outcome = outcome?;
             // Only an attempt that reaches `drain_deadline` ends the transactions of unreachable gateways, and catalog locks.
             let needs_forced_attempt = self.is_forced && !unreported_writer_timeout.is_zero();
             let is_unready = matches!(outcome, SwitchOutcome::NotReady(_) | SwitchOutcome::EndedLockers(_));
@@ -223,6 +227,7 @@ impl Switchover<'_> {
             unreachable_gateways,
             is_forced: self.is_forced,
             accepts_collation_change: self.accepts_collation_change,
+            keeps_connections: self.keeps_connections,
             remaining_time,
             unreported_writer_timeout,
         };

@@ -60,6 +60,36 @@ pub struct HostResources {
     pub disk_bytes: u64,
 }
 
+/// The servers that a compute agent runs.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Pool {
+    #[default]
+    Any,
+    Production,
+    Test,
+}
+
+impl Pool {
+    pub fn accepts_server(self, is_test_branch: bool) -> bool {
+        self != if is_test_branch { Self::Production } else { Self::Test }
+    }
+}
+
+impl Display for Pool {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.serialize(formatter)
+    }
+}
+
+impl std::str::FromStr for Pool {
+    type Err = serde::de::value::Error;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        Self::deserialize(serde::de::value::StrDeserializer::new(text))
+    }
+}
+
 /// Written by the node at each start, and by controllers.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct NodeRecord {
@@ -82,6 +112,8 @@ pub struct NodeRecord {
     pub faults: BTreeSet<NodeFault>,
     /// The host's memory, and the size of the file system that holds the node's data directory.
     pub resources: Option<HostResources>,
+    #[serde(default)]
+    pub pool: Pool,
 }
 define_record!(NodeRecord, "nodes", NodeName, |node| node.name.clone());
 

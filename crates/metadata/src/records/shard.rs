@@ -5,6 +5,7 @@ use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use branchline_types::{BranchId, DatabaseId, Generation, HashRange, Lsn, NodeName, ShardFilter, ShardId, StripeSize};
 use serde::{Deserialize, Serialize};
 
+use crate::placement::{PageServer, compute_rank};
 use crate::{Versioned, define_record};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -55,19 +56,20 @@ impl ShardMapRecord {
 
     /// Returns the index of each shard of `owner` with its secondary: the node that caches its layers, and gets it if
     /// `owner` is lost. Page servers and controllers agree without a record, since the order of `nodes` does not matter.
-    pub fn list_secondaries<'a>(&self, owner: &NodeName, nodes: &'a [NodeName]) -> Vec<(usize, &'a NodeName)> {
+    pub fn list_secondaries<'a>(&self, owner: &NodeName, nodes: &'a [PageServer]) -> Vec<(usize, &'a NodeName)> {
         let count_shards = |node: &NodeName| self.shards.iter().filter(|shard| shard.node == *node).count();
         // The hash spreads the secondaries of a node's databases over all other nodes. Builds that hash differently
         // only cause a cold start.
         let hash_node =
             |node: &NodeName| BuildHasherDefault::<DefaultHasher>::new().hash_one((self.database, owner, node));
-        let mut candidates: Vec<_> = nodes
-            .iter()
-            .filter(|node| *node != owner)
-            .map(|node| (count_shards(node), hash_node(node), node))
-            .collect();
+        let owner_domain = nodes.iter().find(|node| node.name == *owner).map(|node| node.failure_domain.as_str());
+        let rank_node = |node: &PageServer| {
+            compute_rank((), &node.failure_domain, owner_domain, (count_shards(&node.name), hash_node(&node.name)))
+        };
+        let others = nodes.iter().filter(|node| node.is_eligible && node.name != *owner);
+        let mut candidates: Vec<_> = others.map(|node| (rank_node(node), &node.name)).collect();
         let choose_secondary = |index| {
-            let (shard_count, _, node) = candidates.iter_mut().min()?;
+            let ((.., (shard_count, _)), node) = candidates.iter_mut().min()?;
             *shard_count += 1;
             Some((index, *node))
         };

@@ -177,6 +177,8 @@ pub struct AttemptSwitch {
     pub remaining_time: Duration,
     /// The time until a forced swap may end the transactions of `unreachable_gateways`, and those that lock a catalog.
     pub unreported_writer_timeout: Duration,
+    /// The attempt is `Refused` if the switch could end a connection, a job or a reader.
+    pub keeps_connections: bool,
     pub accepts_collation_change: bool,
 }
 define_call!(AttemptSwitch => SwitchOutcome);
