@@ -5,13 +5,14 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 
 /// The shim and the workspace packages that it depends on.
-const SOURCE_PACKAGES: [&str; 9] = [
+const SOURCE_PACKAGES: [&str; 10] = [
     "shim",
     "session-protocol",
     "socket-loan",
     "compute-shared",
     "page-protocol",
     "postgres-format",
+    "postgres-sys",
     "redo",
     "wire",
     "types",

@@ -54,8 +54,7 @@ async fn terminate_revoked_jobs(server: &Server) -> bool {
     }
     // The server wrote these IDs, and PostgreSQL signals only its own processes.
     let pids = Vec::from_iter(admissions.iter().map(|admission| admission.pid));
-    let statement = format!("SELECT pg_terminate_backend(pid) FROM unnest(ARRAY{pids:?}) pid");
-    if let Err(error) = server.admin.execute_statements(&statement).await {
+    if let Err(error) = server.admin.terminate_backends(&pids).await {
         tracing::warn!(%error, ?pids, "the processes of paused jobs were not signaled");
     }
     tokio::time::sleep(TERMINATION_INTERVAL).await;

@@ -9,7 +9,7 @@
 //! position, `branches` records the new branch and its pin in one transaction, `computes` assigns a server and waits for
 //! it, and `endpoints` moves the route and fences the old one.
 //!
-//! The top-level modules import each other without a cycle, which `layering` tests. From the bottom up:
+//! The top-level modules import each other without a cycle, which `branchline/tests/layering.rs` checks. From the bottom up:
 //!
 //! 1. Records, and decisions without I/O: `api`, `records`, `limits`, `liveness`.
 //! 2. `controller`, the shared state. The types of its fields are all from the first layer.
@@ -38,8 +38,6 @@ mod host_ranking;
 mod http;
 mod imports;
 mod jobs;
-#[cfg(test)]
-mod layering;
 mod limits;
 mod liveness;
 mod names;

@@ -3,7 +3,6 @@
 #![allow(unsafe_code)]
 
 use std::cell::Cell;
-use std::ffi::c_void;
 
 use branchline_session_protocol::REPLACEMENT_MESSAGE;
 use branchline_types::Result;
@@ -12,7 +11,7 @@ use crate::errors::{SERIALIZATION_FAILURE, raise_error};
 use crate::interception::builtins::intercept_builtins;
 use crate::interception::{Call, Interception, define_interceptions};
 use crate::postgres::sys;
-use crate::startup::get_server;
+use crate::server::get_server;
 
 static BUILTINS: &[Interception] = define_interceptions! {
     acquire_lock => [
@@ -30,8 +29,6 @@ thread_local! {
 }
 
 pub fn install_hooks() -> Result<()> {
-    // SAFETY: the callback ignores its argument.
-    unsafe { sys::RegisterXactCallback(Some(handle_transaction_event), std::ptr::null_mut()) };
     intercept_builtins(BUILTINS)
 }
 
@@ -51,7 +48,7 @@ fn acquire_lock(call: Call) -> usize {
 }
 
 /// A swap does not see the locks of a running statement, which must not succeed after it has lost their protection.
-extern "C" fn handle_transaction_event(event: sys::XactEvent, _: *mut c_void) {
+pub fn handle_transaction_event(event: sys::XactEvent) {
     if HAS_REQUESTED_LOCK.take() && event == sys::XACT_EVENT_PRE_COMMIT {
         check_not_released();
     }

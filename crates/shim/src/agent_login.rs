@@ -10,8 +10,9 @@ use branchline_compute_shared::Backend;
 use branchline_postgres_format::TIME_BARRIER_NAME;
 use branchline_types::{AGENT_BARRIER_USER, AGENT_OVERRIDE_USER, Lsn};
 
+use crate::backend::CurrentProcess;
 use crate::errors::{UNABLE_TO_CONNECT, raise_error};
-use crate::postgres::{CurrentProcess, borrow_text, is_in_recovery, read_global, sys};
+use crate::postgres::{borrow_text, is_in_recovery, read_global, sys};
 
 static HAS_BEGUN_LOGIN: AtomicBool = AtomicBool::new(false);
 

@@ -2,7 +2,7 @@
 
 #![allow(unsafe_code)]
 
-use crate::sequences::sys::{self, Oid};
+use crate::postgres::sys::{self, Oid};
 
 /// Passes each matching row to `visit_row`. A null `snapshot` selects the catalog's own.
 ///

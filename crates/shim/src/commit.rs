@@ -5,9 +5,6 @@
 
 #![allow(unsafe_code)]
 
-pub mod late_cancellation;
-pub mod without_xid;
-
 use std::ffi::c_void;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
@@ -17,22 +14,17 @@ use branchline_postgres_format::{RECORD_HEADER_SIZE, RecordHeader};
 use branchline_types::{Lsn, PAGE_SIZE};
 
 use crate::agent_slots::is_agent_session;
+use crate::backend::CurrentProcess;
 use crate::interception::{Call, Interception, define_interceptions};
-use crate::postgres::{CurrentProcess, has_transaction_id, read_global};
-use crate::session_state::sys;
-use crate::startup::{find_server, get_server};
-use crate::{admission, early_release, pipeline};
+use crate::postgres::{has_transaction_id, read_global, sys};
+use crate::server::{find_server, get_server};
+use crate::{admission, early_release, late_cancellation, pipeline, without_xid};
 
 /// They are installed in each library when it is loaded.
 pub static IMPORTS: &[Interception] = define_interceptions!(register_callback_after_check => [RegisterXactCallback]);
 
 /// The transaction has written, and may commit. A later refusal could not undo what an extension has done since.
 static HAS_PASSED_CHECK: AtomicBool = AtomicBool::new(false);
-
-pub fn install_callback() {
-    // SAFETY: the callback ignores its argument.
-    unsafe { sys::RegisterXactCallback(Some(handle_transaction_event), std::ptr::null_mut()) };
-}
 
 /// PostgreSQL runs the newest callback first, and that of `postgres_fdw` commits the remote transaction.
 fn register_callback_after_check(call: Call) -> usize {
@@ -49,7 +41,7 @@ fn register_callback_after_check(call: Call) -> usize {
 extern "C" fn check_commit(event: sys::XactEvent, _: *mut c_void) {
     let is_due = matches!(event, sys::XACT_EVENT_PRE_COMMIT | sys::XACT_EVENT_PRE_PREPARE) && find_server().is_some();
     if is_due && !HAS_PASSED_CHECK.load(Relaxed) {
-        crate::release::replies::check_implicit_commit();
+        crate::replies::check_implicit_commit();
         crate::unlogged::wait_for_copy();
         // The agent reads sequences and writes time barriers while it moves an endpoint or releases the server.
         if has_transaction_id() || (without_xid::has_writes() && !is_agent_session()) {
@@ -57,10 +49,10 @@ extern "C" fn check_commit(event: sys::XactEvent, _: *mut c_void) {
             HAS_PASSED_CHECK.store(true, Relaxed);
         }
     }
-    crate::errors::outcome::observe_commit(event, std::ptr::null_mut());
+    crate::outcome::observe_commit(event);
 }
 
-extern "C" fn handle_transaction_event(event: sys::XactEvent, _: *mut c_void) {
+pub fn handle_transaction_event(event: sys::XactEvent) {
     // A subscription's worker reads the catalog in a transaction before it applies anything.
     // SAFETY: it only reads a variable.
     if event == sys::XACT_EVENT_PRE_COMMIT && unsafe { sys::IsLogicalWorker() } {

@@ -12,7 +12,7 @@ use branchline_types::Result;
 use crate::interception::builtins::intercept_builtins;
 use crate::interception::{Call, Interception, define_interceptions};
 use crate::postgres::{is_in_recovery, sys};
-use crate::startup::get_server;
+use crate::server::get_server;
 
 static BUILTINS: &[Interception] = define_interceptions! {
     hide_pending_commit => [pg_xact_commit_timestamp, pg_xact_commit_timestamp_origin],

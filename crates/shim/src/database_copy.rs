@@ -8,32 +8,20 @@
 
 #![allow(unsafe_code)]
 
-use std::ffi::{c_int, c_void};
 use std::path::PathBuf;
-use std::sync::OnceLock;
 use std::sync::atomic::AtomicU32;
 use std::sync::atomic::Ordering::Relaxed;
-use std::{fs, io, ptr};
+use std::{fs, io};
 
 use branchline_postgres_format::{PAGE_HEADER_SIZE, Page, PageHeader, SequenceTuple};
 use branchline_types::{Error, Key, Result};
 
 use crate::errors::raise_storage_error;
-use crate::postgres::{insert_page_image, read_global, sys};
-use crate::startup::get_server;
+use crate::postgres::{insert_page_image, sys};
+use crate::server::get_server;
 
 /// The database that the current transaction creates, or zero.
 static NEW_DATABASE: AtomicU32 = AtomicU32::new(0);
-static NEXT_ACCESS_HOOK: OnceLock<sys::object_access_hook_type> = OnceLock::new();
-
-pub fn install_hooks() {
-    NEXT_ACCESS_HOOK.get_or_init(|| read_global!(object_access_hook));
-    // SAFETY: the postmaster has one thread, and the callback ignores its argument.
-    unsafe {
-        sys::object_access_hook = Some(observe_access);
-        sys::RegisterXactCallback(Some(handle_transaction_event), ptr::null_mut());
-    }
-}
 
 fn get_marker_path(database: sys::Oid) -> PathBuf {
     get_server().get_directory().join(format!("creating-database-{database}"))
@@ -46,17 +34,7 @@ fn raise_marker_error(result: io::Result<()>) {
 }
 
 /// PostgreSQL reports a new database before it copies the template.
-unsafe extern "C" fn observe_access(
-    access: sys::ObjectAccessType,
-    class: sys::Oid,
-    object: sys::Oid,
-    column: c_int,
-    argument: *mut c_void,
-) {
-    if let Some(Some(next_hook)) = NEXT_ACCESS_HOOK.get() {
-        // SAFETY: the arguments are PostgreSQL's.
-        unsafe { next_hook(access, class, object, column, argument) };
-    }
+pub fn observe_access(access: sys::ObjectAccessType, class: sys::Oid, object: sys::Oid) {
     if access == sys::OAT_POST_CREATE && class == sys::DatabaseRelationId {
         NEW_DATABASE.store(object, Relaxed);
         let result = fs::write(get_marker_path(object), []);
@@ -64,7 +42,7 @@ unsafe extern "C" fn observe_access(
     }
 }
 
-extern "C" fn handle_transaction_event(event: sys::XactEvent, _: *mut c_void) {
+pub fn handle_transaction_event(event: sys::XactEvent) {
     let database = NEW_DATABASE.load(Relaxed);
     if database == 0 || !matches!(event, sys::XACT_EVENT_PRE_COMMIT | sys::XACT_EVENT_ABORT) {
         return;

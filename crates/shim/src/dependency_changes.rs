@@ -7,7 +7,7 @@ use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 
 use crate::postgres::{borrow_text, sys};
-use crate::startup::get_server;
+use crate::server::get_server;
 
 /// A statement needs one of these to begin the use of a library or collation. Other DDL can run at any rate, and a swap
 /// would have to list the catalogs again during its pause.

@@ -8,10 +8,10 @@
 
 use branchline_types::{Lsn, Result};
 
+use crate::backend::wait_for_commit;
 use crate::interception::builtins::intercept_builtins;
 use crate::interception::{Call, Interception, define_interceptions};
-use crate::postgres::wait_for_commit;
-use crate::startup::find_server;
+use crate::server::find_server;
 
 static BUILTINS: &[Interception] = define_interceptions! {
     wait_after_call => [

@@ -11,11 +11,12 @@ mod custom_plans;
 use std::ffi::{c_char, c_int, c_uint, c_void};
 use std::mem::ManuallyDrop;
 use std::ptr;
-use std::sync::{Mutex, MutexGuard, OnceLock};
+use std::sync::{Mutex, MutexGuard};
 
 use branchline_page_protocol::{encode_batch_summary, encode_transaction_summary};
 use branchline_types::{TableChange, TransactionSummary};
 
+pub use self::custom_plans::record_query;
 use crate::inheritance::iterate_ancestors;
 use crate::postgres::{borrow_text, get_setting, has_transaction_id, iterate_written_tables, read_global, sys};
 
@@ -49,7 +50,6 @@ struct Collector {
 }
 
 static COLLECTOR: Mutex<Collector> = Mutex::new(Collector::new());
-static NEXT_ACCESS_HOOK: OnceLock<sys::object_access_hook_type> = OnceLock::new();
 
 /// The guard must not live across a call that can raise an error.
 fn lock_collector() -> MutexGuard<'static, Collector> {
@@ -117,17 +117,6 @@ impl Collector {
     }
 }
 
-pub fn install_hooks() {
-    custom_plans::install_hook();
-    NEXT_ACCESS_HOOK.get_or_init(|| read_global!(object_access_hook));
-    // SAFETY: the postmaster has one thread, and the callbacks ignore their argument.
-    unsafe {
-        sys::object_access_hook = Some(observe_access);
-        sys::RegisterXactCallback(Some(handle_transaction_event), ptr::null_mut());
-        sys::RegisterSubXactCallback(Some(handle_subtransaction_event), ptr::null_mut());
-    }
-}
-
 /// # Safety
 /// `statement` is the parse tree of a utility statement that is about to run.
 pub unsafe fn record_statement(statement: *mut sys::Node, context: sys::ProcessUtilityContext) {
@@ -161,7 +150,9 @@ pub unsafe fn record_statement(statement: *mut sys::Node, context: sys::ProcessU
     }
 }
 
-unsafe extern "C" fn observe_access(
+/// # Safety
+/// The arguments are those of PostgreSQL's hook.
+pub unsafe fn observe_access(
     access: sys::ObjectAccessType,
     class: sys::Oid,
     object: sys::Oid,
@@ -170,9 +161,6 @@ unsafe extern "C" fn observe_access(
 ) {
     // SAFETY: the arguments are PostgreSQL's, and `argument` has the type that belongs to `access`.
     unsafe {
-        if let Some(Some(next_hook)) = NEXT_ACCESS_HOOK.get() {
-            next_hook(access, class, object, column, argument);
-        }
         let is_requested = match access {
             sys::OAT_POST_CREATE => !sys::ObjectAccessPostCreate::is_internal.read_value(argument.cast()),
             sys::OAT_DROP => {
@@ -315,9 +303,7 @@ impl TableCounts {
     fn is_unused_parent(&self) -> bool {
         // SAFETY: it only reads the process's table of locks. A statement locks the table that it names.
         self.includes_children
-            && !unsafe {
-                crate::sequences::sys::CheckRelationOidLockedByMe(self.counts.table, sys::RowExclusiveLock, true)
-            }
+            && !unsafe { sys::CheckRelationOidLockedByMe(self.counts.table, sys::RowExclusiveLock, true) }
     }
 }
 
@@ -370,7 +356,7 @@ fn sum_row_counts() -> ManuallyDrop<Vec<TableCounts>> {
     for counts in iterate_row_counts().filter(|counts| counts.is_user_table()) {
         // SAFETY: the transaction is still in progress, and has locked the table.
         let (is_partition, has_children) =
-            unsafe { (sys::get_rel_relispartition(counts.table), crate::sequences::sys::has_subclass(counts.table)) };
+            unsafe { (sys::get_rel_relispartition(counts.table), sys::has_subclass(counts.table)) };
         let ancestors = iterate_ancestors(counts.table);
         if is_partition {
             // Users know a partition's rows by the name of the partitioned table.
@@ -497,7 +483,7 @@ unsafe fn take_summary(database: *const c_char) -> TransactionSummary {
     }
 }
 
-extern "C" fn handle_transaction_event(event: sys::XactEvent, _: *mut c_void) {
+pub fn handle_transaction_event(event: sys::XactEvent) {
     match event {
         sys::XACT_EVENT_PRE_COMMIT | sys::XACT_EVENT_PRE_PREPARE if has_transaction_id() => log_summary(),
         sys::XACT_EVENT_COMMIT | sys::XACT_EVENT_ABORT | sys::XACT_EVENT_PREPARE => {
@@ -509,12 +495,7 @@ extern "C" fn handle_transaction_event(event: sys::XactEvent, _: *mut c_void) {
 }
 
 /// Subtransaction IDs increase, so every change from `subtransaction` on is its own or a descendant's.
-extern "C" fn handle_subtransaction_event(
-    event: sys::SubXactEvent,
-    subtransaction: sys::SubTransactionId,
-    _: sys::SubTransactionId,
-    _: *mut c_void,
-) {
+pub fn handle_subtransaction_event(event: sys::SubXactEvent, subtransaction: sys::SubTransactionId) {
     if event == sys::SUBXACT_EVENT_ABORT_SUB {
         lock_collector().changes.retain(|change| change.subtransaction < subtransaction);
         custom_plans::discard_counts(subtransaction);

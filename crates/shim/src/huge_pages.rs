@@ -12,8 +12,9 @@ use std::time::Duration;
 
 use branchline_compute_shared::{Backend, HUGE_PAGE_BYTES, collapse_huge_page, map_aligned};
 
-use crate::postgres::{CurrentProcess, sys};
-use crate::startup::{find_server, get_server};
+use crate::backend::CurrentProcess;
+use crate::postgres::sys;
+use crate::server::{find_server, get_server};
 
 /// Collapsing memory that is in use blocks its users while the kernel unmaps it from each process. A server with more
 /// backends than this keeps the small pages that it has.

@@ -5,7 +5,7 @@
 use std::ptr;
 
 use crate::catalog_scan::{read_leading_oids, scan_catalog};
-use crate::sequences::sys::{self, Oid};
+use crate::postgres::sys::{self, Oid};
 
 /// # Safety
 /// `list` is null, or has OIDs.

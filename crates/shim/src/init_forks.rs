@@ -3,27 +3,20 @@
 #![allow(unsafe_code)]
 
 use std::cell::RefCell;
-use std::ffi::c_void;
 use std::mem::ManuallyDrop;
-use std::{fs, io, ptr};
+use std::{fs, io};
 
 use branchline_compute_shared::{FileClass, resolve_file_class};
 use branchline_postgres_format::{DEFAULT_TABLESPACE, DatabaseDirectory, PageHeader, RelationPath};
 use branchline_types::{Fork, Lsn, PAGE_SIZE, RelationFork, RelationId, Result};
 
+use crate::backend::CurrentProcess;
 use crate::errors::raise_storage_error;
-use crate::postgres::{
-    CurrentProcess, LockedBuffer, has_transaction_id, is_in_recovery, iterate_removed_files, read_global, sys,
-};
+use crate::postgres::{LockedBuffer, has_transaction_id, is_in_recovery, iterate_removed_files, read_global, sys};
 
 thread_local! {
     /// The relations whose init forks the current transaction has extended. Exit callbacks can commit, so it has no destructor.
     static EXTENDED_RELATIONS: ManuallyDrop<RefCell<Vec<RelationId>>> = const { ManuallyDrop::new(RefCell::new(Vec::new())) };
-}
-
-pub fn install_callback() {
-    // SAFETY: the callback ignores its argument.
-    unsafe { sys::RegisterXactCallback(Some(handle_transaction_event), ptr::null_mut()) };
 }
 
 pub fn record_extension(relation: RelationId) {
@@ -38,7 +31,7 @@ pub fn record_extension(relation: RelationId) {
     }
 }
 
-extern "C" fn handle_transaction_event(event: sys::XactEvent, _: *mut c_void) {
+pub fn handle_transaction_event(event: sys::XactEvent) {
     match event {
         sys::XACT_EVENT_PRE_COMMIT | sys::XACT_EVENT_PRE_PREPARE => {
             while let Some(relation) = EXTENDED_RELATIONS.with(|relations| relations.borrow_mut().pop()) {

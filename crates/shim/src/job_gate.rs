@@ -10,11 +10,9 @@ use std::time::Duration;
 
 use branchline_compute_shared::ProcessClass;
 
-use crate::postgres::read_global;
-use crate::release::process_interrupts;
+use crate::postgres::{process_interrupts, read_global, sys};
 use crate::scheduled_jobs::{check_admission, is_extension_process};
-use crate::session_state::sys;
-use crate::startup::get_server;
+use crate::server::get_server;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
 

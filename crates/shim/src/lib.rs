@@ -13,6 +13,8 @@
 //! COMMIT -> pwrite("pg_wal/...") -> WAL ring -> agent -> log servers, whose acknowledgement ends the wait
 //! ```
 //!
+//! [`hooks`] lists the order in which the modules run. They import each other without a cycle.
+//!
 //! PostgreSQL raises errors with `longjmp`, so no value with a destructor may be live across a call that can raise one.
 
 // The library links only inside PostgreSQL, and `cargo test NAME` builds it as a test although `test = false`.
@@ -22,46 +24,62 @@ mod admission;
 mod advisory_locks;
 mod agent_login;
 mod agent_slots;
+mod backend;
 mod catalog_scan;
 mod client_address;
 mod commit;
 mod commit_exposure;
 mod database_copy;
 mod dependency_changes;
+mod direct_reads;
 mod early_release;
+mod error_reports;
 mod errors;
 mod explicit_flush;
 mod files;
 mod history;
+mod hooks;
 mod huge_pages;
 mod index_prefetch;
 mod inheritance;
 mod init_forks;
 mod interception;
 mod job_gate;
+mod late_cancellation;
+mod lease;
 mod library_loading;
 mod login_origin;
 mod outbound;
+mod outcome;
+mod partial_requests;
 mod pipeline;
 mod postgres;
+mod promotion;
 mod promotion_mark;
 mod read_only;
 mod relation_names;
 mod release;
+mod replication_commands;
+mod replies;
 mod reply_filter;
 mod restrictions;
 mod retransmission;
+mod route;
 mod scheduled_jobs;
 mod sequences;
+mod server;
 mod session_state;
 mod setval;
 mod slots;
 mod socket_loan;
 mod startup;
+mod statement_start;
 mod system_v_memory;
 mod tasks;
 mod time_barrier;
 mod token_confinement;
 mod unlogged;
+mod utility_commands;
 mod wal_sender;
 mod warming;
+mod without_xid;

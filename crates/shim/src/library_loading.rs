@@ -7,6 +7,7 @@ use std::ffi::{c_char, c_int, c_void};
 use std::mem;
 
 use crate::errors::{FEATURE_NOT_SUPPORTED, raise_error};
+use crate::hooks::LIBRARY_IMPORTS;
 use crate::interception::libraries::list_loaded_objects;
 use crate::postgres::{borrow_text, sys};
 
@@ -64,16 +65,7 @@ unsafe extern "C" fn open_server_library(path: *const c_char, flags: c_int) -> *
     // The new objects are the library and its dependencies.
     let result = (list_loaded_objects().into_iter())
         .filter(move |object| !previous_addresses.contains(&object.base_address))
-        .try_for_each(|object| {
-            let lists = [
-                crate::explicit_flush::IMPORTS,
-                crate::commit::IMPORTS,
-                crate::scheduled_jobs::IMPORTS,
-                crate::read_only::IMPORTS,
-                crate::release::IMPORTS,
-            ];
-            lists.into_iter().try_for_each(|imports| object.intercept_imports(imports, &[]))
-        });
+        .try_for_each(|object| LIBRARY_IMPORTS.iter().try_for_each(|imports| object.intercept_imports(imports, &[])));
     if let Err(error) = result {
         raise_error(sys::FATAL, FEATURE_NOT_SUPPORTED, format!("cannot intercept a library's imports: {error}"));
     }

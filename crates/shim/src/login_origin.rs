@@ -4,6 +4,7 @@
 
 #![allow(unsafe_code)]
 
+use std::env;
 use std::ffi::{c_char, c_int};
 use std::net::SocketAddr;
 use std::os::fd::BorrowedFd;
@@ -11,15 +12,16 @@ use std::sync::OnceLock;
 use std::time::{Duration, Instant};
 
 use branchline_compute_shared::ProcessClass;
-use branchline_session_protocol::{REPORT_TOKEN_SETTING, STANDBY_LOGIN_SETTING, SessionKey, Ticket};
+use branchline_session_protocol::{
+    REPORT_TOKEN_SETTING, SESSION_KEY_VARIABLE, STANDBY_LOGIN_SETTING, SessionKey, Ticket,
+};
 use branchline_types::Timestamp;
 use rustix::net::{getpeername, getsockname};
 
 use crate::errors::{CANNOT_CONNECT_NOW, INVALID_AUTHORIZATION, raise_error};
+use crate::postgres::sys::{self, Port};
 use crate::postgres::{borrow_text, is_in_recovery, read_global};
-use crate::session_state::sys::{self, Port};
-use crate::session_state::{get_session_keys, is_report_token};
-use crate::startup::find_server;
+use crate::server::find_server;
 
 const BACKUP_TIMEOUT: Duration = Duration::from_secs(30);
 const BACKUP_POLL_INTERVAL: Duration = Duration::from_millis(10);
@@ -31,6 +33,8 @@ enum LoginOrigin {
     LocalGateway(SessionKey),
     DirectClient,
 }
+
+static SESSION_KEYS: OnceLock<Vec<SessionKey>> = OnceLock::new();
 
 /// Unset in a process without a connection.
 static ORIGIN: OnceLock<LoginOrigin> = OnceLock::new();
@@ -69,7 +73,7 @@ pub fn check_login(socket: c_int) {
     if was_standby && !accepts_standby(port, &origin) {
         // The gateway's next attempt then finds a primary.
         if !matches!(origin, LoginOrigin::DirectClient) {
-            crate::release::try_wait_for_promotion();
+            crate::promotion::try_wait_for_promotion();
         }
         raise_error(sys::FATAL, CANNOT_CONNECT_NOW, "the login began before this server's promotion".to_owned());
     }
@@ -172,4 +176,22 @@ fn check_ticket(port: *mut Port, settings: &[&[u8]], text: &[u8]) -> Result<Logi
         return Err("the local gateway's ticket is for another role, database or route");
     }
     Ok(LoginOrigin::LocalGateway(ticket.state_key))
+}
+
+/// Runs in the postmaster.
+pub fn take_session_keys() {
+    SESSION_KEYS.get_or_init(|| {
+        env::var(SESSION_KEY_VARIABLE).unwrap_or_default().split(',').filter_map(SessionKey::parse_hex).collect()
+    });
+    // SAFETY: the postmaster has one thread.
+    unsafe { env::remove_var(SESSION_KEY_VARIABLE) };
+}
+
+pub fn get_session_keys() -> &'static [SessionKey] {
+    SESSION_KEYS.wait()
+}
+
+pub fn is_report_token(text: &[u8]) -> bool {
+    let token = SessionKey::parse_hex(&String::from_utf8_lossy(text));
+    get_session_keys().iter().any(|key| token == Some(key.derive_report_token()))
 }

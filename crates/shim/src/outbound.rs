@@ -13,7 +13,7 @@ use branchline_compute_shared::Duty;
 
 use crate::errors::{FEATURE_NOT_SUPPORTED, raise_error};
 use crate::postgres::{borrow_text, read_global, sys};
-use crate::startup::{find_server, get_server};
+use crate::server::{find_server, get_server};
 
 type ConnectFunction = unsafe extern "C" fn(*const *const c_char, *const *const c_char, c_int) -> *mut c_void;
 

@@ -28,9 +28,10 @@ use std::{mem, ptr};
 use branchline_compute_shared::{Backend, Duty, PIPELINED_COMMIT_SETTING};
 use branchline_types::{Lsn, Result};
 
+use crate::backend::CurrentProcess;
 use crate::errors::raise_storage_error;
-use crate::postgres::{CurrentProcess, get_setting, read_global, sys};
-use crate::startup::get_server;
+use crate::postgres::{get_setting, read_global, sys};
+use crate::server::get_server;
 
 static IS_ENABLED: AtomicBool = AtomicBool::new(false);
 static IS_SUSPENDED_FOR_PROCESS: AtomicBool = AtomicBool::new(false);
@@ -64,7 +65,7 @@ pub fn configure_mode() {
 
 /// Implements `fdatasync` of a WAL segment.
 pub fn finish_flush() -> Result<()> {
-    crate::release::observe_flush();
+    crate::promotion::observe_flush();
     crate::promotion_mark::observe_flush();
     // The agent continues the log after the shutdown checkpoint, during which this variable is set.
     let is_shutting_down = read_global!(ExitOnAnyError);
@@ -169,7 +170,8 @@ fn has_user_standbys() -> bool {
 }
 
 /// Runs before the process sleeps. If it is waiting for a standby that it does not have, waits for the quorum instead and returns true.
-pub fn replace_standby_wait() -> bool {
+/// `try_early_commit` gets the commit's LSN, and tells whether that wait may come later.
+pub fn replace_standby_wait(try_early_commit: fn(Lsn) -> bool) -> bool {
     let process = read_global!(MyProc);
     // SAFETY: `MyProc` is null or this process's entry. Leaving the queue first keeps WAL senders from changing it.
     unsafe {
@@ -181,7 +183,7 @@ pub fn replace_standby_wait() -> bool {
         }
         let lsn = Lsn(sys::PGPROC::waitLSN.read_value(process));
         sys::SyncRepCleanupAtProcExit();
-        if !crate::early_release::try_early_commit(lsn) {
+        if !try_early_commit(lsn) {
             CurrentProcess.flush_wal(lsn);
         }
         sys::PGPROC::syncRepState.write_value(process, sys::SYNC_REP_WAIT_COMPLETE);

@@ -8,8 +8,7 @@ use std::sync::Once;
 
 use branchline_postgres_format::PROMOTION_MARK;
 
-use crate::postgres::{insert_noop_record, is_in_recovery, read_global};
-use crate::session_state::sys;
+use crate::postgres::{insert_noop_record, is_in_recovery, read_global, sys};
 
 /// Runs at each WAL flush. The startup process flushes only during a promotion, and exits right after it.
 pub fn observe_flush() {

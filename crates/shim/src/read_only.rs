@@ -13,24 +13,24 @@
 #![allow(unsafe_code)]
 
 use std::collections::BTreeSet;
-use std::ffi::{CStr, c_char, c_int, c_uint, c_void};
+use std::ffi::{CStr, c_char, c_int, c_uint};
 use std::ptr;
+use std::sync::Mutex;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::{Mutex, OnceLock};
 
 use branchline_types::Result;
 
-use crate::admission::{self, is_read_only_endpoint};
 use crate::agent_slots::is_agent_session;
-use crate::commit::without_xid;
 use crate::errors::{READ_ONLY_SQL_TRANSACTION, raise_error};
 use crate::interception::builtins::{disable_jit_if_intercepted, intercept_builtins};
 use crate::interception::libraries::list_loaded_objects;
 use crate::interception::{Call, Interception, define_checks, define_interceptions};
-use crate::postgres::{borrow_text, is_in_recovery, read_global};
-use crate::session_state::sys;
-use crate::startup::find_server;
+use crate::postgres::{borrow_text, is_in_recovery, read_global, sys};
+use crate::release::may_change_server_state;
+use crate::route::is_read_only_endpoint;
+use crate::server::{find_server, get_server};
+use crate::{admission, without_xid};
 
 static BUILTINS: &[Interception] = define_interceptions! {
     refuse_write => [
@@ -110,21 +110,12 @@ static RECOVERY_IMPORTS: &[Interception] = define_interceptions!(report_recovery
 /// The start of the C names of an extension's functions that reset the writer's statistics, and call nothing that writes.
 const STATISTICS_RESET_PREFIX: &[u8] = b"pg_stat_statements_reset";
 
-pub const SLOT_REFUSAL: &str = "cannot change a replication slot: the connection's endpoint is read-only";
-
 /// A library was told during the current statement that recovery is in progress.
 static HAS_SIMULATED_RECOVERY: AtomicBool = AtomicBool::new(false);
-static NEXT_ACCESS_HOOK: OnceLock<sys::object_access_hook_type> = OnceLock::new();
-static NEXT_LOG_HOOK: OnceLock<sys::emit_log_hook_type> = OnceLock::new();
 
 pub fn install_hooks() -> Result<()> {
-    NEXT_LOG_HOOK.get_or_init(|| read_global!(emit_log_hook));
-    NEXT_ACCESS_HOOK.get_or_init(|| read_global!(object_access_hook));
     // SAFETY: the postmaster has one thread, and the setting is a Boolean.
     unsafe {
-        sys::object_access_hook = Some(observe_access);
-        sys::emit_log_hook = Some(observe_log_message);
-        sys::RegisterXactCallback(Some(enable_slot_messages), ptr::null_mut());
         let setting = sys::find_option(c"in_hot_standby".as_ptr(), false, false, sys::FATAL);
         setting.byte_add(sys::BOOLEAN_SHOW_HOOK_OFFSET).cast::<sys::GucShowHook>().write(Some(show_in_hot_standby));
     }
@@ -137,13 +128,13 @@ fn explain_refusal() -> Option<&'static str> {
 }
 
 fn enforce_before_call(call: Call) -> usize {
-    find_server().inspect(|_| admission::enforce_read_only());
+    find_server().inspect(|_| enforce_read_only());
     call.run_original()
 }
 
 fn enforce_after_call(call: Call) -> usize {
     let result = call.run_original();
-    find_server().inspect(|_| admission::enforce_read_only());
+    find_server().inspect(|_| enforce_read_only());
     result
 }
 
@@ -189,12 +180,6 @@ fn check_block_and_mode<const BLOCK_INDEX: usize>(call: &Call) {
     }
 }
 
-/// A standby has its own slots and statistics, while these are the writer's, and a replaced server's changes are lost. A
-/// branch that the read-write endpoint has left allows them, so that a consumer can drain its slot.
-pub fn may_change_server_state() -> bool {
-    !is_read_only_endpoint() && !crate::release::is_released_snapshot_reader()
-}
-
 fn refuse_server_state_change(call: Call) -> usize {
     if may_change_server_state() { call.run_original() } else { refuse_write(call) }
 }
@@ -205,59 +190,6 @@ fn refuse_after_release(call: Call) -> usize {
         crate::release::refuse_statement();
     }
     call.run_original()
-}
-
-fn is_read_only_wal_sender() -> bool {
-    read_global!(MyBackendType) == sys::B_WAL_SENDER && is_read_only_endpoint()
-}
-
-/// Replication commands pass no hook, but log a message at their start, and between acquiring a slot and using it. The
-/// first transaction is the login's.
-extern "C" fn enable_slot_messages(event: sys::XactEvent, _: *mut c_void) {
-    if event == sys::XACT_EVENT_PRE_COMMIT && read_global!(MyBackendType) == sys::B_WAL_SENDER {
-        // SAFETY: both settings exist, and the function copies the values.
-        unsafe {
-            let set_value = |name: &CStr, value: &CStr| {
-                sys::SetConfigOption(name.as_ptr(), value.as_ptr(), sys::PGC_SUSET, sys::PGC_S_OVERRIDE)
-            };
-            set_value(c"log_replication_commands", c"on");
-            if sys::log_min_messages > sys::ERROR {
-                set_value(c"log_min_messages", c"log");
-            }
-        }
-    }
-}
-
-unsafe extern "C" fn observe_log_message(report: *mut sys::ErrorData) {
-    // SAFETY: PostgreSQL passes its current report, and can handle an error that is raised meanwhile.
-    unsafe {
-        if sys::ErrorData::elevel.read_value(report) == sys::LOG && !read_global!(proc_exit_inprogress) {
-            refuse_acquired_slot(sys::ERROR);
-            crate::slots::observe_replication_command();
-        }
-        if let Some(Some(next_hook)) = NEXT_LOG_HOOK.get() {
-            next_hook(report);
-        }
-    }
-}
-
-/// Runs before a WAL sender handles input, which could advance its slot. A superuser can turn the log messages off.
-pub fn check_acquired_slot() {
-    refuse_acquired_slot(sys::FATAL);
-}
-
-fn refuse_acquired_slot(level: c_int) {
-    let slot = read_global!(MyReplicationSlot);
-    if !is_read_only_wal_sender() || slot.is_null() {
-        return;
-    }
-    // SAFETY: this process owns the slot.
-    let persistency = unsafe {
-        sys::ReplicationSlotPersistentData::persistency.read_value(slot.byte_add(sys::SLOT_DATA_OFFSET).cast())
-    };
-    if persistency == sys::RS_PERSISTENT {
-        raise_error(level, READ_ONLY_SQL_TRANSACTION, SLOT_REFUSAL.to_owned());
-    }
 }
 
 /// Refuses a relation lock that would block writers.
@@ -323,24 +255,14 @@ fn report_replay_pause_state(call: Call) -> usize {
     unsafe { sys::cstring_to_text(c"not paused".as_ptr()) }.expose_provenance()
 }
 
-unsafe extern "C" fn observe_access(
-    access: sys::ObjectAccessType,
-    class: sys::Oid,
-    object: sys::Oid,
-    column: c_int,
-    argument: *mut c_void,
-) {
-    if let Some(Some(next_hook)) = NEXT_ACCESS_HOOK.get() {
-        // SAFETY: the arguments are PostgreSQL's.
-        unsafe { next_hook(access, class, object, column, argument) }
-    }
+pub fn observe_access(access: sys::ObjectAccessType, object: sys::Oid) {
     // A function can create the session's temporary schema.
     if let Some(reason) = (access == sys::OAT_POST_CREATE).then(explain_refusal).flatten() {
         raise_error(sys::ERROR, READ_ONLY_SQL_TRANSACTION, format!("cannot create an object: {reason}"));
     }
     if access == sys::OAT_FUNCTION_EXECUTE {
         // The planner and the input of parameters run functions before any statement hook.
-        admission::enforce_read_only();
+        enforce_read_only();
         without_xid::record_access_mode();
         disable_jit_if_intercepted(object);
         if object >= sys::FirstGenbkiObjectId && explain_refusal().is_some() {
@@ -395,4 +317,18 @@ fn restrict_libraries() -> std::io::Result<()> {
         visited_addresses.insert(library.base_address);
     }
     Ok(())
+}
+
+/// Makes the current transaction read-only if its endpoint or the branch's fence requires it.
+pub fn enforce_read_only() {
+    admission::update_write_fence();
+    if admission::follows_internal_commit() {
+        // Simple expressions can take sequence values before the next statement.
+        crate::session_state::discard_outdated_sequence_caches(get_server().get_sequence_advance_count());
+    }
+    // PostgreSQL then refuses writes by itself, also after BEGIN READ WRITE.
+    if admission::explain_read_only().is_some() {
+        admission::force_read_only();
+        crate::partial_requests::record_forced_read_only();
+    }
 }

@@ -7,9 +7,8 @@
 use branchline_postgres_format::DatabaseDirectory;
 use branchline_types::RelationId;
 
-use crate::postgres::borrow_text;
 use crate::postgres::sys::{self, FormData_pg_class, RelFileLocator, RelationData};
-use crate::session_state::hash_table::HashTable;
+use crate::postgres::{HashTable, borrow_text};
 
 const PATH_PREFIX: &str = "file \"";
 

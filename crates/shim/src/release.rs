@@ -1,4 +1,4 @@
-//! What a primary may still do once it has given its log to a successor, and how a standby reports its promotion.
+//! What a primary may still do once it has given its log to a successor.
 //!
 //! Only a backend of a read-only endpoint or in a read-only transaction continues, and only with a snapshot that precedes
 //! the release. The successor may have acknowledged commits that any later one would miss.
@@ -6,39 +6,25 @@
 #![allow(unsafe_code)]
 
 pub mod catalog_changes;
-mod direct_reads;
 pub mod large_objects;
-pub mod replies;
 
 use std::cell::Cell;
 use std::ffi::c_int;
 use std::num::NonZeroU32;
-use std::sync::Once;
 use std::time::{Duration, Instant};
 
 use branchline_session_protocol::REPLACEMENT_MESSAGE;
 
-pub use self::direct_reads::{IMPORTS, record_function_call};
-use crate::admission::{is_read_only_endpoint, wait_for_lease};
 use crate::agent_slots::is_agent_session;
-use crate::errors::{ADMIN_SHUTDOWN, QUERY_CANCELED, raise_error};
-use crate::postgres::{borrow_text, get_wait_event, is_in_recovery, read_global};
-use crate::session_state::{has_fixed_snapshot, sys};
-use crate::startup::{find_server, get_server};
-
-/// After the error, the gateway knows that no request has run, and tries again. It must come before the old server can
-/// have restarted, because the gateway then stops waiting for this one.
-const PROMOTION_WAIT_TIMEOUT: Duration = Duration::from_secs(1);
-
-/// It includes a margin for the commit path. journal/epoch-handover.md has the measurements.
-const FIRST_TRANSACTION_CPU_TIME: Duration = Duration::from_micros(1500);
-const MAX_ADMISSION_DELAY: Duration = Duration::from_millis(100);
-/// A promotion starts a checkpoint and three processes, which would take one of eight cores from the held
-/// transactions (journal/swap-stalls.md).
-const BACKGROUND_WORK_DELAY: Duration = MAX_ADMISSION_DELAY.saturating_mul(2);
+use crate::errors::{QUERY_CANCELED, raise_error};
+use crate::postgres::{
+    borrow_text, get_local_transaction_id, get_wait_event, has_fixed_snapshot, is_waiting_for_lock, read_global, sys,
+};
+use crate::route::is_read_only_endpoint;
+use crate::server::{find_server, get_server};
 
 /// It outlasts the direct connections of a released server, whose locks end with them.
-const RELEASED_WAIT_TIMEOUT: Duration = Duration::from_secs(5);
+pub const RELEASED_WAIT_TIMEOUT: Duration = Duration::from_secs(5);
 const RELEASE_POLL_MILLIS: c_int = 1000;
 
 thread_local! {
@@ -59,12 +45,6 @@ thread_local! {
     static HAS_ONLY_OLD_OUTPUT: Cell<bool> = const { Cell::new(false) };
 }
 
-/// Returns `None` outside a transaction, and in one that has aborted.
-pub fn get_local_transaction_id() -> Option<NonZeroU32> {
-    // SAFETY: a process that serves a client has an entry, and only it writes this field.
-    NonZeroU32::new(unsafe { sys::MyProc.byte_add(sys::LOCAL_TRANSACTION_OFFSET).cast::<u32>().read() })
-}
-
 /// The server is not released.
 fn record_old_snapshot() {
     OLD_SNAPSHOT_OWNER.set(has_fixed_snapshot().then(get_local_transaction_id).flatten());
@@ -83,14 +63,6 @@ pub fn record_leased_snapshot() {
 
 pub fn has_leased_snapshot() -> bool {
     LEASED_SNAPSHOT_OWNER.get().is_some_and(|owner| Some(owner) == get_local_transaction_id())
-}
-
-/// The caller is a statement hook or an SQL function, and owns no value with a destructor.
-pub fn process_interrupts() {
-    if read_global!(InterruptPending) != 0 {
-        // SAFETY: such a caller can raise an error.
-        unsafe { sys::ProcessInterrupts() };
-    }
 }
 
 pub fn record_report(is_idle: bool, is_snapshot_reader: bool) {
@@ -136,15 +108,10 @@ pub fn refuse_statement() -> ! {
 }
 
 /// Like `refuse_statement`, at the next check for interrupts.
-fn schedule_refusal() {
+pub fn schedule_refusal() {
     IS_REFUSING.set(true);
     // SAFETY: this is what the handler of a cancel request does.
     unsafe { (sys::QueryCancelPending, sys::InterruptPending) = (1, 1) };
-}
-
-pub fn is_waiting_for_lock() -> bool {
-    const WAIT_CLASS_MASK: u32 = 0xFF00_0000;
-    get_wait_event() & WAIT_CLASS_MASK == sys::PG_WAIT_LOCK
 }
 
 /// Runs before the process sleeps, and returns the sleep's new timeout. A prepared transaction ends only on the successor,
@@ -202,7 +169,6 @@ pub fn finish_transaction() {
         HAS_ONLY_OLD_OUTPUT.set(true);
         IS_SNAPSHOT_READER.set(false);
     }
-    direct_reads::finish_transaction();
 }
 
 /// Returns false for output that could reveal WAL which the successor does not get.
@@ -220,48 +186,8 @@ pub fn may_send(socket: c_int) -> bool {
     read_global!(MyBackendType) == sys::B_BACKEND && (HAS_ONLY_OLD_OUTPUT.get() || is_reader() || is_agent_session())
 }
 
-/// Returns false if the server is still a standby after `PROMOTION_WAIT_TIMEOUT`.
-pub fn try_wait_for_promotion() -> bool {
-    let deadline = Instant::now() + PROMOTION_WAIT_TIMEOUT;
-    let is_cancelled = || read_global!(ProcDiePending) != 0 || Instant::now() >= deadline;
-    !is_in_recovery() || get_server().wait_for_end_of_recovery(is_cancelled).is_ok()
-}
-
-pub fn wait_for_promotion() {
-    if is_in_recovery() {
-        let waiter_index = get_server().register_promotion_waiter();
-        let core_count = rustix::thread::sched_getaffinity(None).map_or(1, |cores| cores.count());
-        if !try_wait_for_promotion() {
-            raise_error(sys::ERROR, ADMIN_SHUTDOWN, "this standby was not promoted".to_owned());
-        }
-        // Linux would otherwise run every held transaction before it resumes the first committer.
-        std::thread::sleep(MAX_ADMISSION_DELAY.min(FIRST_TRANSACTION_CPU_TIME * (waiter_index / core_count)));
-    }
-    // The input arrived while the server was a standby, which needs no lease.
-    wait_for_lease();
-}
-
-/// Delays the calling process once, if requests have waited for this server's promotion. It may hold no lock.
-pub fn yield_to_held_transactions() {
-    static DELAY: Once = Once::new();
-    if !is_in_recovery() && get_server().has_promotion_waiters() {
-        DELAY.call_once(|| std::thread::sleep(BACKGROUND_WORK_DELAY));
-    }
-}
-
-/// Runs at each WAL flush. The startup process flushes only during a promotion, and exits right after it.
-pub fn observe_flush() {
-    extern "C" fn announce_promotion(_: c_int, _: sys::Datum) {
-        if !is_in_recovery() {
-            get_server().announce_end_of_recovery();
-            // The postmaster starts a primary's background processes when this one exits.
-            yield_to_held_transactions();
-        }
-    }
-
-    static REGISTRATION: Once = Once::new();
-    if read_global!(MyBackendType) == sys::B_STARTUP {
-        // SAFETY: the callback ignores its arguments.
-        REGISTRATION.call_once(|| unsafe { sys::on_proc_exit(Some(announce_promotion), 0) });
-    }
+/// A standby has its own slots and statistics, while these are the writer's, and a replaced server's changes are lost. A
+/// branch that the read-write endpoint has left allows them, so that a consumer can drain its slot.
+pub fn may_change_server_state() -> bool {
+    !is_read_only_endpoint() && !is_released_snapshot_reader()
 }

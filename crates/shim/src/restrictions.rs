@@ -6,11 +6,11 @@ use std::ffi::OsStr;
 use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
 
-use crate::admission::{check_transaction_may_write, explain_read_only, is_read_only_endpoint};
-use crate::commit::without_xid;
+use crate::admission::{check_transaction_may_write, explain_read_only};
 use crate::errors::{CANT_CHANGE_RUNTIME_PARAM, FEATURE_NOT_SUPPORTED, READ_ONLY_SQL_TRANSACTION, raise_error};
-use crate::pipeline;
 use crate::postgres::{borrow_text, is_in_recovery, sys};
+use crate::route::is_read_only_endpoint;
+use crate::{pipeline, without_xid};
 
 /// Commands that write although PostgreSQL allows them in a read-only transaction.
 const WRITING_COMMANDS: &[&str] = &[

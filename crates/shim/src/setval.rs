@@ -10,8 +10,8 @@ use branchline_types::Result;
 use crate::agent_slots::is_agent_session;
 use crate::interception::builtins::intercept_builtins;
 use crate::interception::{Call, Interception, define_interceptions};
-use crate::postgres::read_global;
-use crate::sequences::{SequenceBuffer, SequenceName, log_rewind, sys};
+use crate::postgres::{read_global, sys};
+use crate::sequences::{SequenceBuffer, SequenceName, log_rewind};
 use crate::session_state::record_setval;
 
 static BUILTINS: &[Interception] = define_interceptions! { run_setval => [setval_oid, setval3_oid] };

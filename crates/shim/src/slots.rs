@@ -12,12 +12,12 @@ use std::sync::atomic::{AtomicBool, AtomicI64};
 use branchline_compute_shared::Backend;
 use branchline_types::Result;
 
-use crate::admission::is_read_only_endpoint;
+use crate::backend::CurrentProcess;
 use crate::interception::builtins::intercept_builtins;
 use crate::interception::{Call, Interception, define_interceptions};
-use crate::postgres::{CurrentProcess, get_setting, insert_noop_record, is_in_recovery, read_global};
-use crate::session_state::sys;
-use crate::startup::get_server;
+use crate::postgres::{get_setting, insert_noop_record, is_in_recovery, read_global, sys};
+use crate::route::is_read_only_endpoint;
+use crate::server::get_server;
 
 /// The start time of the last statement that called [`save_slots`]. Unlike a flag, it needs no reset after an error.
 static SAVE_STATEMENT_TIME: AtomicI64 = AtomicI64::new(i64::MIN);

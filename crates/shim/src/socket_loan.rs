@@ -12,7 +12,7 @@ use std::sync::{Mutex, OnceLock};
 use branchline_socket_loan::{Announcement, Borrower, WaitSet};
 
 use crate::postgres::{read_global, sys};
-use crate::startup::find_server;
+use crate::server::find_server;
 
 static BORROWER: OnceLock<Option<Mutex<Borrower<'static>>>> = OnceLock::new();
 static WAIT_SET: OnceLock<WaitSet<'static>> = OnceLock::new();

@@ -4,28 +4,13 @@
 
 use std::env;
 use std::ffi::{c_int, c_ulong};
-use std::os::fd::{FromRawFd, OwnedFd};
-use std::path::Path;
-use std::sync::OnceLock;
 
-use branchline_compute_shared::{DESCRIPTORS_VARIABLE, ENFORCED_SETTINGS, SHARED_DIRECTORY_NAME, SharedServer};
+use branchline_compute_shared::{DESCRIPTORS_VARIABLE, ENFORCED_SETTINGS};
 use branchline_types::{Error, PAGE_SIZE, Result};
-use rustix::io::{FdFlags, fcntl_setfd};
 
 use crate::errors::{FEATURE_NOT_SUPPORTED, raise_error};
 use crate::postgres::{borrow_text, get_setting, sys};
-use crate::{admission, commit, errors, history, pipeline, session_state, tasks};
-
-static SERVER: OnceLock<SharedServer> = OnceLock::new();
-
-/// Returns `None` until the postmaster has read its configuration.
-pub fn find_server() -> Option<&'static SharedServer> {
-    SERVER.get()
-}
-
-pub fn get_server() -> &'static SharedServer {
-    find_server().expect("the postmaster attaches before it installs hooks or tracks files")
-}
+use crate::server::open_server;
 
 #[used]
 #[unsafe(link_section = ".init_array")]
@@ -43,36 +28,11 @@ extern "C" fn initialize_library() {
 /// Runs after `shared_preload_libraries` are loaded, so the shim's hooks come before theirs.
 extern "C" fn attach_postmaster() {
     // The gateway's tests use servers with ordinary local files. An agent always passes descriptors.
-    if env::var(DESCRIPTORS_VARIABLE).is_ok_and(|numbers| numbers == "none") {
-        return session_state::install_hooks();
-    }
-    let attachment = (check_configuration().and_then(|()| open_server()))
-        // This wrapper replaces its functions, so any other wrapper of them must run before it.
-        .and_then(|()| crate::setval::install_hooks())
-        .and_then(|()| crate::time_barrier::install_hooks())
-        .and_then(|()| crate::slots::install_hooks())
-        .and_then(|()| crate::advisory_locks::install_hooks())
-        .and_then(|()| crate::read_only::install_hooks())
-        .and_then(|()| crate::release::large_objects::install_hooks())
-        .and_then(|()| crate::commit_exposure::install_hooks())
-        .and_then(|()| crate::explicit_flush::install_hooks())
-        .and_then(|()| crate::index_prefetch::install_hooks())
-        .map(|()| pipeline::configure_mode())
-        .and_then(|()| crate::early_release::install_hooks());
-    if let Err(error) = attachment {
+    let has_agent = !env::var(DESCRIPTORS_VARIABLE).is_ok_and(|numbers| numbers == "none");
+    let attachment = if has_agent { check_configuration().and_then(|()| open_server()) } else { Ok(()) };
+    if let Err(error) = attachment.and_then(|()| crate::hooks::install_hooks()) {
         raise_error(sys::FATAL, FEATURE_NOT_SUPPORTED, format!("Branchline cannot run this server: {error}"));
     }
-    errors::install_hook();
-    crate::token_confinement::install_hooks();
-    admission::install_hooks();
-    commit::install_callback();
-    crate::release::catalog_changes::install_callback();
-    history::install_hooks();
-    crate::sequences::install_hooks();
-    crate::database_copy::install_hooks();
-    crate::init_forks::install_callback();
-    session_state::install_hooks();
-    tasks::define_task_setting();
 }
 
 /// Each child of the postmaster asks for a signal at the postmaster's death, and gets SIGKILL instead. It would not act
@@ -92,21 +52,6 @@ unsafe extern "C" fn prctl(option: c_int, second: c_ulong, third: c_ulong, fourt
 extern "C" fn setsid() -> libc::pid_t {
     // SAFETY: neither call takes a pointer.
     unsafe { if libc::setpgid(0, 0) == 0 { libc::getpid() } else { -1 } }
-}
-
-fn open_server() -> Result<()> {
-    let build_error = || Error::invalid_input(format!("{DESCRIPTORS_VARIABLE} is not a list of descriptors"));
-    let take_descriptor = |text: &str| {
-        let number: u32 = text.parse().map_err(|_| build_error())?;
-        // SAFETY: the agent passed this descriptor to the shim alone.
-        let descriptor = unsafe { OwnedFd::from_raw_fd(number as i32) };
-        fcntl_setfd(&descriptor, FdFlags::CLOEXEC).map_err(std::io::Error::from)?;
-        Ok(descriptor)
-    };
-    let numbers = env::var(DESCRIPTORS_VARIABLE).map_err(|_| build_error())?;
-    let descriptors = numbers.split(',').map(take_descriptor).collect::<Result<_>>()?;
-    let server = SharedServer::open(&Path::new("..").join(SHARED_DIRECTORY_NAME), descriptors)?;
-    SERVER.set(server).map_err(|_| Error::internal("the postmaster attached twice"))
 }
 
 fn check_configuration() -> Result<()> {

@@ -10,7 +10,7 @@ use std::ptr;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 
-use crate::startup::find_server;
+use crate::server::find_server;
 
 static HAS_MAIN_SEGMENT: AtomicBool = AtomicBool::new(false);
 

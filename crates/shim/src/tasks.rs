@@ -4,14 +4,14 @@
 
 #![allow(unsafe_code)]
 
-use std::ffi::{c_char, c_int, c_void};
+use std::ffi::{c_char, c_void};
 
 use branchline_compute_shared::{Backend, BufferedPage};
-use branchline_types::{Fork, Key, KeyKind};
+use branchline_types::Fork;
 
-use crate::postgres::sys::{self, BufferTag};
-use crate::postgres::{CurrentProcess, borrow_text, define_setting, finish_setting_check, read_global};
-use crate::startup::get_server;
+use crate::backend::CurrentProcess;
+use crate::postgres::{Buffer, borrow_text, define_setting, finish_setting_check, iterate_buffers, read_global, sys};
+use crate::server::get_server;
 
 pub fn define_task_setting() {
     let description = c"Runs a task for the compute agent.";
@@ -52,7 +52,7 @@ unsafe extern "C" fn run_task(value: *mut *mut c_char, _: *mut *mut c_void, sour
             Ok(())
         }
         b"fill_wal_page" => {
-            crate::postgres::log_noop_record(&[0; branchline_types::PAGE_SIZE]);
+            crate::backend::log_noop_record(&[0; branchline_types::PAGE_SIZE]);
             Ok(())
         }
         b"save_slots" => {
@@ -64,35 +64,6 @@ unsafe extern "C" fn run_task(value: *mut *mut c_char, _: *mut *mut c_void, sour
             None => Err(format!("there is no task \"{}\"", name.escape_ascii())),
         },
     })
-}
-
-pub struct Buffer {
-    pub number: c_int,
-    pub key: Key,
-    state: u32,
-}
-
-/// Returns the valid buffers whose flags in `mask` equal `flags`. It takes no locks, so a result can be outdated or torn.
-pub fn iterate_buffers(mask: u32, flags: u32) -> impl Iterator<Item = Buffer> {
-    // SAFETY: the array has `NBuffers` descriptors, and lives as long as the process.
-    let read_buffer = move |index: c_int| unsafe {
-        let descriptor = read_global!(BufferDescriptors).byte_add(index as usize * sys::BUFFERDESC_PAD_TO_SIZE);
-        let state = descriptor.byte_add(sys::BUFFER_STATE_OFFSET).cast::<u32>().read_volatile();
-        if state & (mask | sys::BM_VALID) != flags | sys::BM_VALID {
-            return None;
-        }
-        let tag = descriptor.byte_add(sys::BUFFER_TAG_OFFSET).cast();
-        let key = Key {
-            kind: KeyKind::RELATION_PAGE,
-            tablespace: BufferTag::spcOid.read_value(tag),
-            database: BufferTag::dbOid.read_value(tag),
-            relation: BufferTag::relNumber.read_value(tag),
-            fork: BufferTag::forkNum.read_value(tag) as u8,
-            block: BufferTag::blockNum.read_value(tag),
-        };
-        Some(Buffer { number: index + 1, key, state })
-    };
-    (0..read_global!(NBuffers)).filter_map(read_buffer)
 }
 
 fn iterate_logged_buffers() -> impl Iterator<Item = Buffer> {

@@ -12,9 +12,10 @@ use branchline_compute_shared::Backend;
 use branchline_postgres_format::{Packed, TIME_BARRIER_NAME};
 use branchline_types::{Lsn, Result, Timestamp};
 
+use crate::backend::CurrentProcess;
 use crate::interception::builtins::intercept_builtins;
 use crate::interception::{Call, Interception, define_interceptions};
-use crate::postgres::{CurrentProcess, has_transaction_id, is_in_recovery, read_global, sys};
+use crate::postgres::{has_transaction_id, is_in_recovery, read_global, sys};
 
 const XLOG_RESTORE_POINT: u8 = 0x70;
 const RESTORE_POINT_NAME_BYTES: usize = 64;

@@ -8,13 +8,13 @@ use std::sync::atomic::Ordering::SeqCst;
 use branchline_compute_shared::Backend;
 use branchline_types::{Error, Lsn, Result};
 
-use crate::admission::is_gateway_connection;
 use crate::agent_slots::is_agent_session;
-use crate::commit::without_xid::was_writable;
+use crate::backend::CurrentProcess;
 use crate::errors::{SERIALIZATION_FAILURE, raise_error};
-use crate::postgres::{CurrentProcess, has_transaction_id, read_global, sys};
-use crate::startup::get_server;
-use crate::tasks::iterate_buffers;
+use crate::postgres::{has_transaction_id, iterate_buffers, read_global, sys};
+use crate::route::is_gateway_connection;
+use crate::server::get_server;
+use crate::without_xid::was_writable;
 
 /// An idle server needs two passes. A busy one never has a clean pass, and the agent copies what was written.
 const MAX_FLUSH_PASS_COUNT: usize = 3;

@@ -11,8 +11,9 @@ use std::ptr;
 use branchline_compute_shared::Backend;
 use branchline_types::PAGE_SIZE;
 
-use crate::postgres::{CurrentProcess, is_in_recovery, read_global, sys};
-use crate::startup::find_server;
+use crate::backend::CurrentProcess;
+use crate::postgres::{is_in_recovery, read_global, sys};
+use crate::server::find_server;
 
 /// Runs before any output to `socket`. In a WAL sender, it returns once the record at the flush position is committed.
 pub fn commit_partial_record(socket: c_int) {

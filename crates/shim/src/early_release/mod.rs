@@ -15,19 +15,18 @@
 
 mod output;
 mod suspension;
-pub mod sys;
 
 use std::cell::Cell;
-use std::ffi::{c_int, c_void};
+use std::ffi::c_int;
 
 use branchline_compute_shared::EARLY_RELEASE_SETTING;
 use branchline_types::{Lsn, Result};
 
-pub use self::output::send_when_durable;
+pub use self::output::{delay_log_message, send_when_durable};
 pub use self::suspension::{observe_library, observe_utility_statement};
 use crate::pipeline;
-use crate::postgres::{get_setting, get_wait_event, has_transaction_id, iterate_written_tables, read_global};
-use crate::startup::get_server;
+use crate::postgres::{get_setting, get_wait_event, has_transaction_id, iterate_written_tables, read_global, sys};
+use crate::server::get_server;
 
 thread_local! {
     static IS_ENABLED: Cell<bool> = const { Cell::new(false) };
@@ -46,9 +45,6 @@ pub fn install_hooks() -> Result<()> {
         return Ok(());
     }
     IS_ENABLED.set(true);
-    // SAFETY: the callback ignores its argument.
-    unsafe { sys::RegisterResourceReleaseCallback(Some(finish_early_commit), std::ptr::null_mut()) };
-    output::install_hook();
     suspension::install_hooks()
 }
 
@@ -66,7 +62,7 @@ pub fn prepare_sleep(timeout_millis: c_int) -> c_int {
         WAIT_EVENT_TRANSACTION_LOCK => request_awaited_lock(),
         _ => {}
     }
-    if crate::release::is_waiting_for_lock()
+    if crate::postgres::is_waiting_for_lock()
         && let Some(hold_time) = output::get_remaining_hold_time()
     {
         // A lock wait has no timeout of its own, and sleeps again after this one.
@@ -113,7 +109,7 @@ fn has_only_row_changes() -> bool {
         };
         read_global!(pgstat_track_counts)
             && iterate_written_tables().map(read_oid).all(|oid| oid >= sys::FirstNormalObjectId)
-            && !crate::session_state::has_queued_notifications()
+            && !crate::postgres::locks::has_queued_notifications()
     }
 }
 
@@ -121,13 +117,9 @@ pub fn is_committing_early() -> bool {
     EARLY_COMMIT_LSN.get().is_some()
 }
 
-extern "C" fn finish_early_commit(phase: sys::ResourceReleasePhase, _: bool, _: bool, _: *mut c_void) {
-    if phase == sys::RESOURCE_RELEASE_AFTER_LOCKS
-        && let Some(commit_lsn) = EARLY_COMMIT_LSN.take()
-    {
-        output::wait_until_durable(commit_lsn);
-        crate::commit::finish_transaction(true);
-    }
+/// Runs after the locks are released. Returns true if the transaction has committed early, once the quorum has that commit.
+pub fn wait_for_early_commit() -> bool {
+    EARLY_COMMIT_LSN.take().map(output::wait_until_durable).is_some()
 }
 
 pub fn finish_transaction(is_committed: bool) {

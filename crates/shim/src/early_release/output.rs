@@ -5,15 +5,15 @@
 
 use std::cell::Cell;
 use std::ffi::c_int;
-use std::sync::OnceLock;
 use std::time::{Duration, Instant};
 
 use branchline_types::Lsn;
 use rustix::io::{Errno, Result};
 
-use super::{suspension, sys};
-use crate::postgres::{read_global, wait_for_commit};
-use crate::startup::get_server;
+use super::suspension;
+use crate::backend::wait_for_commit;
+use crate::postgres::{read_global, sys};
+use crate::server::get_server;
 
 const MAX_HELD_BYTES: usize = 8192;
 const MAX_HOLD_TIME: Duration = Duration::from_millis(100);
@@ -36,13 +36,6 @@ thread_local! {
     static HAS_DELAYED_RESULT: Cell<bool> = const { Cell::new(false) };
     /// The last transaction has a durable commit record, and nothing was sent since.
     static HAS_UNREPORTED_COMMIT: Cell<bool> = const { Cell::new(false) };
-}
-
-static NEXT_LOG_HOOK: OnceLock<sys::emit_log_hook_type> = OnceLock::new();
-
-pub fn install_hook() {
-    // SAFETY: the postmaster has one thread.
-    NEXT_LOG_HOOK.get_or_init(|| unsafe { (&raw mut sys::emit_log_hook).replace(Some(delay_log_message)) });
 }
 
 pub fn finish_transaction(has_commit_record: bool) {
@@ -81,16 +74,15 @@ fn wait_for_visible_commits() -> Result<()> {
     run_with_wait_event(|| get_server().wait_for_commit(get_server().get_visible_lsn())).map_err(|_| Errno::PIPE)
 }
 
-unsafe extern "C" fn delay_log_message(report: *mut sys::ErrorData) {
+/// # Safety
+/// `report` is PostgreSQL's current report.
+pub unsafe fn delay_log_message(report: *mut sys::ErrorData) {
     // SAFETY: PostgreSQL passes its current report.
     unsafe {
         // A process without a database, such as the postmaster, reads no rows. A PANIC must stop the server at once.
         let may_wait = read_global!(MyDatabaseId) != 0 && sys::ErrorData::elevel.read_value(report) != sys::PANIC;
-        if may_wait && wait_for_visible_commits().is_err() {
+        if super::IS_ENABLED.get() && may_wait && wait_for_visible_commits().is_err() {
             sys::ErrorData::output_to_server.write_value(report, false);
-        }
-        if let Some(Some(next_hook)) = NEXT_LOG_HOOK.get() {
-            next_hook(report);
         }
     }
 }

@@ -6,11 +6,11 @@ use std::ffi::c_int;
 use branchline_types::Result;
 
 use super::output::wait_until_durable;
-use super::sys::{self, CopyStmt};
 use crate::interception::builtins::intercept_builtins;
 use crate::interception::{Call, Interception, define_interceptions};
+use crate::postgres::sys::{self, CopyStmt};
 use crate::postgres::{get_library_name, read_global};
-use crate::startup::get_server;
+use crate::server::get_server;
 
 /// These libraries write rows only to the database, the client and the server log.
 const CONTAINED_LIBRARIES: &str = include_str!("contained_libraries.txt");
@@ -40,7 +40,7 @@ pub fn observe_library(path: &str) {
     let is_encoding_conversion = name.starts_with("utf8_and_");
     let is_contained = is_encoding_conversion || CONTAINED_LIBRARIES.split_whitespace().any(|listed| listed == name);
     // A WAL receiver reads no rows, and its exit can follow the promotion by any time.
-    let is_contained = is_contained || read_global!(MyBackendType) == crate::postgres::sys::B_WAL_RECEIVER;
+    let is_contained = is_contained || read_global!(MyBackendType) == sys::B_WAL_RECEIVER;
     // After a preloaded library, the postmaster does not enable early release.
     if !is_contained && !HAS_UNCONTAINED_LIBRARY.replace(true) && super::IS_ENABLED.get() {
         // SAFETY: the callback ignores its arguments.

@@ -18,10 +18,10 @@ use super::descriptors::{Descriptor, get_descriptor, remove_descriptor};
 use super::disk_reserve::check_growth;
 use super::paths::{self, DataPath};
 use super::{CallResult, slot_files, wal, wal_directory};
-use crate::admission::check_lease;
-use crate::postgres::{borrow_text, find_client_socket, read_global};
+use crate::lease::check_lease;
+use crate::postgres::{borrow_text, find_client_socket, read_global, sys};
+use crate::server::{find_server, get_server};
 use crate::socket_loan::{observe_wait_set, use_borrower};
-use crate::startup::{find_server, get_server};
 use crate::{early_release, pipeline};
 
 /// Exports each body under each of its names. A body evaluates to a system call's result.
@@ -112,7 +112,7 @@ unsafe fn sync_file(descriptor: c_int, call_number: c_long) -> c_long {
         // The postmaster's lock file is the only one that it syncs before it attaches.
         None if find_server().is_none() => 0,
         // A promotion syncs several files of the disposable data directory, inside the pause of a swap.
-        None if read_global!(MyBackendType) == crate::postgres::sys::B_STARTUP => 0,
+        None if read_global!(MyBackendType) == sys::B_STARTUP => 0,
         // SAFETY: the call takes no pointer.
         None => unsafe { syscall(call_number, descriptor) },
     }
@@ -362,11 +362,11 @@ export_functions! {
     fn [epoll_wait] (descriptor: c_int, events: *mut c_void, max_count: c_int, timeout: c_int) -> c_int {
         let timeout = wal_directory::limit_wait_timeout(timeout);
         let no_mask = ptr::null::<c_void>();
-        if pipeline::replace_standby_wait() {
+        if pipeline::replace_standby_wait(crate::early_release::try_early_commit) {
             0
         } else {
             let timeout = crate::release::limit_reader_wait(early_release::prepare_sleep(timeout));
-            let timeout = crate::commit::late_cancellation::interrupt_lock_wait(timeout);
+            let timeout = crate::late_cancellation::interrupt_lock_wait(timeout);
             syscall(libc::SYS_epoll_pwait, descriptor, events, max_count, timeout, no_mask, 0)
         }
     }

@@ -26,7 +26,7 @@ use rustix::process::{Pid, Signal, kill_process};
 pub use self::relation::ignore_advice_during;
 use crate::errors::record_io_error;
 use crate::postgres::read_global;
-use crate::startup::get_server;
+use crate::server::get_server;
 
 type CallResult<T> = Result<T, FileError>;
 

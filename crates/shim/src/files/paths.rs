@@ -16,9 +16,10 @@ use rustix::io::Errno;
 use super::descriptors::{Descriptor, get_copy_source, set_copy_source, set_descriptor};
 use super::relation::{RelationFile, discard_tail};
 use super::{CallResult, slot_files, use_page_reader, wal_directory};
+use crate::backend::{CurrentProcess, log_noop_record};
 use crate::pipeline;
-use crate::postgres::{CurrentProcess, is_in_recovery, log_noop_record, read_global, sys};
-use crate::startup::get_server;
+use crate::postgres::{is_in_recovery, read_global, sys};
+use crate::server::get_server;
 
 /// PostgreSQL replaces these files without WAL.
 const AUTO_CONFIGURATION_PATH: &str = "postgresql.auto.conf";
@@ -57,7 +58,7 @@ pub fn locate_file(path: DataPath<'_>) -> CallResult<Cow<'_, CStr>> {
 pub fn locate_directory(path: DataPath<'_>) -> CallResult<&CStr> {
     // A checkpoint lists this directory before it sorts and writes the buffers.
     if read_global!(MyBackendType) == sys::B_CHECKPOINTER && path.relative == "pg_logical/snapshots" {
-        crate::release::yield_to_held_transactions();
+        crate::promotion::yield_to_held_transactions();
     }
     // The startup process lists this directory after it has read the slots, and before a standby accepts connections.
     if path.relative == "pg_snapshots" {

@@ -13,8 +13,9 @@ use rustix::fs::{self, FallocateFlags, Mode, OFlags, Stat};
 
 use super::descriptors::{Descriptor, set_descriptor};
 use super::{CallResult, misses, use_page_reader};
-use crate::postgres::{CurrentProcess, log_page_image, request_background_flush};
-use crate::startup::get_server;
+use crate::backend::{CurrentProcess, request_background_flush};
+use crate::postgres::log_page_image;
+use crate::server::get_server;
 
 const PAGE_BYTES: u64 = PAGE_SIZE as u64;
 const SEGMENT_BYTES: u64 = BLOCKS_PER_SEGMENT_FILE as u64 * PAGE_BYTES;

@@ -12,10 +12,11 @@ use branchline_compute_shared::SlotLog;
 use branchline_postgres_format::{SLOT_DIRECTORY, SlotState};
 use branchline_types::{Error, Result, ResultExt};
 
+use crate::errors::SLOT_REFUSAL;
 use crate::postgres::{is_in_recovery, read_global, sys};
-use crate::read_only::{SLOT_REFUSAL, may_change_server_state};
+use crate::release::may_change_server_state;
+use crate::server::get_server;
 use crate::slots::log_slot_records;
-use crate::startup::get_server;
 
 const MAPPING_PREFIX: &str = "pg_logical/mappings/";
 

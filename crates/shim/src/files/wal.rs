@@ -10,7 +10,7 @@ use branchline_types::Lsn;
 use rustix::io::Errno;
 
 use super::CallResult;
-use crate::startup::get_server;
+use crate::server::get_server;
 
 /// Passes a write to the agent, and then writes the changed bytes to the local file, which overlaps the round trip.
 ///

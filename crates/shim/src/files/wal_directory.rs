@@ -15,8 +15,9 @@ use branchline_types::Result;
 use rustix::fs::{MemfdFlags, Mode, OFlags, memfd_create};
 
 use super::{CallResult, slot_files};
-use crate::postgres::{CurrentProcess, get_redo_lsn, get_wait_event, is_in_recovery, read_global, sys};
-use crate::startup::get_server;
+use crate::backend::CurrentProcess;
+use crate::postgres::{get_redo_lsn, get_wait_event, is_in_recovery, read_global, sys};
+use crate::server::get_server;
 
 const EMPTY_DIRECTORY: &CStr = c"../shim/empty";
 const ARCHIVE_QUEUE_DIRECTORY: &CStr = c"../shim/archive-queue";

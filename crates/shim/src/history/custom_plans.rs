@@ -2,25 +2,20 @@
 //!
 //! PostgreSQL's statistics count stored tuples, and one of TimescaleDB's compressed tuples holds up to 1,000 rows.
 
-use std::sync::{Mutex, MutexGuard, OnceLock};
+use std::sync::{Mutex, MutexGuard};
 
 use super::RowCounts;
-use crate::postgres::{read_global, sys};
+use crate::postgres::sys;
 
 static REPORTED_COUNTS: Mutex<Vec<(sys::SubTransactionId, RowCounts)>> = Mutex::new(Vec::new());
-static NEXT_HOOK: OnceLock<sys::ExecutorEnd_hook_type> = OnceLock::new();
 
 fn lock_counts() -> MutexGuard<'static, Vec<(sys::SubTransactionId, RowCounts)>> {
     REPORTED_COUNTS.lock().expect("a panic aborts")
 }
 
-pub fn install_hook() {
-    NEXT_HOOK.get_or_init(|| read_global!(ExecutorEnd_hook));
-    // SAFETY: the postmaster has one thread.
-    unsafe { sys::ExecutorEnd_hook = Some(end_executor) };
-}
-
-unsafe extern "C" fn end_executor(query: *mut sys::QueryDesc) {
+/// # Safety
+/// `query` has run, and has not ended.
+pub unsafe fn record_query(query: *mut sys::QueryDesc) {
     // SAFETY: the query has run. A node starts with its tag, and a plan's first relation is the statement's target.
     unsafe {
         let (operation, plan) =
@@ -35,7 +30,6 @@ unsafe extern "C" fn end_executor(query: *mut sys::QueryDesc) {
             let (updated, deleted) = if operation == sys::CMD_UPDATE { (row_count, 0) } else { (0, row_count) };
             lock_counts().push((sys::GetCurrentSubTransactionId(), RowCounts { table, updated, deleted }));
         }
-        NEXT_HOOK.get().copied().flatten().unwrap_or(sys::standard_ExecutorEnd)(query);
     }
 }
 

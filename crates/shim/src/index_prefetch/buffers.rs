@@ -3,9 +3,9 @@
 use branchline_postgres_format::Page;
 use branchline_types::PAGE_SIZE;
 
-use super::sys::{self, RelationData};
 use crate::files::ignore_advice_during;
 use crate::postgres::read_global;
+use crate::postgres::sys::{self, RelationData};
 
 /// PostgreSQL reads the attributes of its tuples in place.
 #[repr(align(8))]

@@ -3,7 +3,7 @@
 use branchline_compute_shared::ScanStep;
 use branchline_types::{Fork, RelationFork, RelationId};
 
-use super::sys::{self, BTScanOpaqueData, BTScanPosData, IndexScanDescData, RelFileLocator, RelationData};
+use crate::postgres::sys::{self, BTScanOpaqueData, BTScanPosData, IndexScanDescData, RelFileLocator, RelationData};
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub struct ScanDescriptor(*mut IndexScanDescData);

@@ -5,7 +5,7 @@ use std::ops::Range;
 use branchline_redo::{BtreePage, BtreeTuple};
 
 use super::descriptor::{ScanDescriptor, is_safe_comparison};
-use super::sys::{self, BTArrayKeyInfo, BTScanOpaqueData, IndexScanDescData};
+use crate::postgres::sys::{self, BTArrayKeyInfo, BTScanOpaqueData, IndexScanDescData};
 
 /// Keys are indexed in scan order.
 #[derive(Clone, Copy)]

@@ -10,9 +10,9 @@ use branchline_types::{Key, RelationFork};
 use super::buffers::{copy_page, is_all_visible, retain_buffer};
 use super::descriptor::{ScanDescriptor, is_safe_comparison};
 use super::key_list::KeyList;
-use super::sys::{self, BTScanOpaqueData, FormData_pg_index, IndexScanDescData};
+use crate::backend::CurrentProcess;
 use crate::files::{misses, use_page_reader};
-use crate::postgres::CurrentProcess;
+use crate::postgres::sys::{self, BTScanOpaqueData, FormData_pg_index, IndexScanDescData};
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub struct ScanFiles {

@@ -8,9 +8,7 @@ mod buffers;
 mod descriptor;
 mod key_list;
 mod lookahead;
-mod sys;
 
-use std::ffi::c_void;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 
@@ -19,11 +17,11 @@ use branchline_types::Result;
 
 use self::descriptor::ScanDescriptor;
 use self::lookahead::{ScanFiles, ScanLookahead};
-use self::sys::{IndexAmRoutine, IndexScanDescData, ScanDirection};
 use crate::files::{misses, use_page_reader};
 use crate::interception::builtins::intercept_builtins;
 use crate::interception::{Call, Interception, define_interceptions};
-use crate::startup::get_server;
+use crate::postgres::sys::{self, IndexAmRoutine, IndexScanDescData, ScanDirection};
+use crate::server::get_server;
 
 /// Further concurrent scans of one process do not prefetch.
 const MAX_SCAN_COUNT: usize = 64;
@@ -111,8 +109,6 @@ fn is_enabled() -> bool {
 }
 
 pub fn install_hooks() -> Result<()> {
-    // SAFETY: the callback ignores its argument.
-    unsafe { sys::RegisterXactCallback(Some(handle_transaction_event), std::ptr::null_mut()) };
     intercept_builtins(BUILTINS)
 }
 
@@ -177,7 +173,7 @@ unsafe extern "C" fn end_scan(pointer: *mut IndexScanDescData) {
     unsafe { sys::btendscan(pointer) }
 }
 
-extern "C" fn handle_transaction_event(event: sys::XactEvent, _: *mut c_void) {
+pub fn handle_transaction_event(event: sys::XactEvent) {
     if matches!(event, sys::XACT_EVENT_COMMIT | sys::XACT_EVENT_ABORT | sys::XACT_EVENT_PREPARE) {
         // No frame of `use_scans` survives the end of a transaction.
         ARE_SCANS_BORROWED.store(false, Relaxed);

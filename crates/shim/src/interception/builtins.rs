@@ -12,8 +12,8 @@ use branchline_types::{Error, Result};
 
 use super::libraries::list_loaded_objects;
 use super::{Call, Interception};
+use crate::postgres::sys::{self, FmgrBuiltin};
 use crate::postgres::{borrow_text, read_global};
-use crate::session_state::sys::{self, FmgrBuiltin};
 
 unsafe extern "C" {
     static fmgr_nbuiltins: c_int;

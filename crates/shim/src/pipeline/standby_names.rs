@@ -3,7 +3,7 @@
 use std::ffi::{CStr, c_char, c_void};
 
 use crate::postgres::{read_global, sys};
-use crate::startup::get_server;
+use crate::server::get_server;
 
 /// A standby with this name would receive only committed WAL, so its replies could not end a wait early.
 const DEFAULT_NAME: &CStr = c"branchline_log_servers";

@@ -3,9 +3,10 @@
 use std::ffi::{c_int, c_uint, c_void};
 
 use branchline_postgres_format::Page;
-use branchline_types::{PAGE_SIZE, RelationFork, RelationId};
+use branchline_types::{Key, KeyKind, PAGE_SIZE, RelationFork, RelationId};
 
-use super::{read_global, sys};
+use super::read_global;
+use super::sys::{self, BufferTag};
 
 /// `RelFileLocator`, which the declarations cannot pass by value.
 #[repr(C)]
@@ -87,4 +88,33 @@ impl LockedBuffer {
         // SAFETY: the buffer is pinned and locked.
         unsafe { sys::UnlockReleaseBuffer(self.buffer) };
     }
+}
+
+pub struct Buffer {
+    pub number: c_int,
+    pub key: Key,
+    pub state: u32,
+}
+
+/// Returns the valid buffers whose flags in `mask` equal `flags`. It takes no locks, so a result can be outdated or torn.
+pub fn iterate_buffers(mask: u32, flags: u32) -> impl Iterator<Item = Buffer> {
+    // SAFETY: the array has `NBuffers` descriptors, and lives as long as the process.
+    let read_buffer = move |index: c_int| unsafe {
+        let descriptor = read_global!(BufferDescriptors).byte_add(index as usize * sys::BUFFERDESC_PAD_TO_SIZE);
+        let state = descriptor.byte_add(sys::BUFFER_STATE_OFFSET).cast::<u32>().read_volatile();
+        if state & (mask | sys::BM_VALID) != flags | sys::BM_VALID {
+            return None;
+        }
+        let tag = descriptor.byte_add(sys::BUFFER_TAG_OFFSET).cast();
+        let key = Key {
+            kind: KeyKind::RELATION_PAGE,
+            tablespace: BufferTag::spcOid.read_value(tag),
+            database: BufferTag::dbOid.read_value(tag),
+            relation: BufferTag::relNumber.read_value(tag),
+            fork: BufferTag::forkNum.read_value(tag) as u8,
+            block: BufferTag::blockNum.read_value(tag),
+        };
+        Some(Buffer { number: index + 1, key, state })
+    };
+    (0..read_global!(NBuffers)).filter_map(read_buffer)
 }

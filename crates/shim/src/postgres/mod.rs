@@ -3,19 +3,19 @@
 #![allow(unsafe_code)]
 
 mod buffer;
-mod running;
-pub mod sys;
+mod hash_table;
+pub mod locks;
 
 use std::ffi::{CStr, CString, c_char, c_int};
+use std::num::NonZeroU32;
 use std::ptr;
 
-use branchline_compute_shared::Backend;
-use branchline_postgres_format::{Page, Xid};
+use branchline_postgres_format::Page;
+pub use branchline_postgres_sys as sys;
 use branchline_types::{Key, Lsn, RelationId};
 
-pub use self::buffer::LockedBuffer;
-use crate::errors::raise_storage_error;
-use crate::startup::get_server;
+pub use self::buffer::{Buffer, LockedBuffer, iterate_buffers};
+pub use self::hash_table::HashTable;
 
 /// Reads a PostgreSQL global variable, which a signal handler may change.
 macro_rules! read_global {
@@ -161,15 +161,6 @@ pub unsafe fn insert_page_image(key: &Key, page: &Page) {
     };
 }
 
-/// Wakes the WAL writer if `wal_writer_flush_after` bytes are waiting. A bulk write would otherwise fill the WAL buffers
-/// between the writer's rounds, and then capture and write its own WAL one page at a time.
-pub fn request_background_flush() {
-    if !is_in_recovery() {
-        // SAFETY: the position is the end of a record.
-        unsafe { sys::XLogSetAsyncXactLSN(CurrentProcess.get_wal_position().0) };
-    }
-}
-
 /// Inserts a record that stock PostgreSQL ignores, and returns its end.
 pub fn insert_noop_record(main_data: &[u8]) -> Lsn {
     // SAFETY: the server is a primary, and `main_data` outlives the insertion.
@@ -182,11 +173,6 @@ pub fn insert_noop_record(main_data: &[u8]) -> Lsn {
     })
 }
 
-/// Like `insert_noop_record`, but returns once the record is committed.
-pub fn log_noop_record(main_data: &[u8]) {
-    CurrentProcess.flush_wal(insert_noop_record(main_data));
-}
-
 pub fn get_redo_lsn() -> Lsn {
     // SAFETY: shared memory exists.
     Lsn(unsafe { sys::GetRedoRecPtr() })
@@ -197,46 +183,37 @@ pub fn get_wait_event() -> u32 {
     unsafe { read_global!(my_wait_event_info).read_volatile() }
 }
 
-/// Returns once the quorum has the WAL up to `lsn`, which PostgreSQL has written. No signal interrupts it.
-pub fn wait_for_commit(lsn: Lsn) {
-    if let Err(error) = get_server().wait_for_commit(lsn) {
-        raise_storage_error(sys::PANIC, &error);
+/// Tells whether the transaction already has the snapshot of all its statements.
+pub fn has_fixed_snapshot() -> bool {
+    // SAFETY: these are plain variables of this process.
+    unsafe { sys::FirstSnapshotSet && sys::XactIsoLevel >= sys::XACT_REPEATABLE_READ }
+}
+
+/// Returns `None` outside a transaction, and in one that has aborted.
+pub fn get_local_transaction_id() -> Option<NonZeroU32> {
+    // SAFETY: a process that serves a client has an entry, and only it writes this field.
+    NonZeroU32::new(unsafe { sys::MyProc.byte_add(sys::LOCAL_TRANSACTION_OFFSET).cast::<u32>().read() })
+}
+
+/// The caller is a statement hook or an SQL function, and owns no value with a destructor.
+pub fn process_interrupts() {
+    if read_global!(InterruptPending) != 0 {
+        // SAFETY: such a caller can raise an error.
+        unsafe { sys::ProcessInterrupts() };
     }
 }
 
-pub struct CurrentProcess;
+pub fn is_waiting_for_lock() -> bool {
+    const WAIT_CLASS_MASK: u32 = 0xFF00_0000;
+    get_wait_event() & WAIT_CLASS_MASK == sys::PG_WAIT_LOCK
+}
 
-impl Backend for CurrentProcess {
-    fn get_wal_position(&self) -> Lsn {
-        if is_in_recovery() {
-            // SAFETY: the timeline is optional.
-            return Lsn(unsafe { sys::GetCurrentReplayRecPtr(ptr::null_mut()) });
-        }
-        // SAFETY: shared memory exists.
-        let next_record_lsn = Lsn(unsafe { sys::GetXLogInsertRecPtr() });
-        // The position after a page header is not the end of a record, and cannot be flushed.
-        get_server().get_segment_size().get_boundary_before(next_record_lsn)
-    }
+/// A parallel worker is excluded, although it inherits the settings of its leader.
+pub fn is_serving_client() -> bool {
+    [sys::B_BACKEND, sys::B_WAL_SENDER].contains(&read_global!(MyBackendType))
+}
 
-    fn flush_wal(&self, lsn: Lsn) {
-        // SAFETY: a process that accesses a relation holds no WAL lock.
-        unsafe { sys::XLogFlush(lsn.0) };
-        // This waits only if commits are pipelined, or if the flush somehow bypassed the shim.
-        if !is_in_recovery() {
-            wait_for_commit(lsn);
-        }
-    }
-
-    fn is_xid_running(&self, xid: Xid) -> bool {
-        // A standby's pages are redo output already.
-        !is_in_recovery() && running::is_xid_running(xid)
-    }
-
-    fn serves_read_only_endpoint(&self) -> bool {
-        crate::admission::is_read_only_endpoint()
-    }
-
-    fn is_cancelled(&self) -> bool {
-        read_global!(QueryCancelPending) != 0 || read_global!(ProcDiePending) != 0
-    }
+pub fn has_failed_transaction() -> bool {
+    // SAFETY: it only reads a variable.
+    unsafe { sys::IsAbortedTransactionBlockState() }
 }

@@ -5,13 +5,13 @@
 //! mixes the two ends the lease, because its messages equal those of `ALTER TABLE` beside a temporary table.
 
 use std::cell::Cell;
-use std::ffi::{c_int, c_void};
+use std::ffi::c_int;
 use std::{ptr, thread};
 
-use crate::postgres::{has_transaction_id, read_global};
-use crate::sequences::sys;
-use crate::session_state::{list_write_locks, may_have_effects};
-use crate::startup::get_server;
+use crate::postgres::locks::list_write_locks;
+use crate::postgres::{has_transaction_id, read_global, sys};
+use crate::server::get_server;
+use crate::utility_commands::may_have_effects;
 
 /// What the transaction's commands can have defined.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -23,12 +23,6 @@ enum DefinitionScope {
 }
 
 thread_local!(static SCOPE: Cell<DefinitionScope> = const { Cell::new(DefinitionScope::Nothing) });
-
-/// Must follow the registration of the commit's callback, so that a wait precedes the commit's first step.
-pub fn install_callback() {
-    // SAFETY: the callback ignores its argument.
-    unsafe { sys::RegisterXactCallback(Some(handle_transaction_event), ptr::null_mut()) };
-}
 
 /// Runs before each utility `command`, also one in a function or in another command.
 pub fn record_command(command: &[u8], is_subcommand: bool) {
@@ -116,7 +110,7 @@ fn end_lease() {
     thread::sleep(get_server().get_granted_catalog_lease().record_change());
 }
 
-extern "C" fn handle_transaction_event(event: sys::XactEvent, _: *mut c_void) {
+pub fn handle_transaction_event(event: sys::XactEvent) {
     let is_change = || has_transaction_id() && has_changed_catalogs();
     match event {
         sys::XACT_EVENT_PRE_COMMIT if is_change() => end_lease(),

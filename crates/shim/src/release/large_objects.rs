@@ -7,9 +7,8 @@ use branchline_types::Result;
 use super::{refuse_statement, refuses_new_snapshots};
 use crate::interception::builtins::intercept_builtins;
 use crate::interception::{Call, Interception, define_interceptions};
-use crate::postgres::{borrow_text, read_global, sys};
-use crate::session_state::has_fixed_snapshot;
-use crate::startup::get_server;
+use crate::postgres::{borrow_text, has_fixed_snapshot, read_global, sys};
+use crate::server::get_server;
 
 static BUILTINS: &[Interception] = define_interceptions! {
     look_up_large_object => [has_largeobject_privilege_id, has_largeobject_privilege_id_id, has_largeobject_privilege_name_id],

@@ -11,7 +11,7 @@ use rustix::process::getpid;
 
 use super::{admit_transaction, exit_process, is_between_transactions, is_scheduled_job, wait_while_paused};
 use crate::postgres::{find_client_socket, read_global};
-use crate::startup::get_server;
+use crate::server::get_server;
 
 /// Unset until the connection's first read.
 static IS_JOB_CONNECTION: OnceLock<bool> = OnceLock::new();

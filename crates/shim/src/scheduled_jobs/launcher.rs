@@ -4,10 +4,11 @@ use std::ffi::c_int;
 
 use rustix::process::{Pid, getpid, test_kill_process};
 
-use super::{exit_if_revoked, find_extension_worker, is_scheduled_job, sys};
-use crate::admission::is_read_only_endpoint;
+use super::{exit_if_revoked, find_extension_worker, is_scheduled_job};
 use crate::agent_slots::is_agent_session;
 use crate::interception::Call;
+use crate::postgres::sys;
+use crate::route::is_read_only_endpoint;
 
 const CLIENT_FLAG: c_int = 1 << 7;
 const READ_ONLY_FLAG: c_int = 1 << 8;

@@ -18,11 +18,10 @@ use std::sync::atomic::Ordering::Relaxed;
 pub use self::connections::check_input;
 use self::connections::is_job_connection;
 use self::launcher::find_launcher;
-use crate::early_release::sys;
 use crate::errors::{ADMIN_SHUTDOWN, READ_ONLY_SQL_TRANSACTION, raise_error, report_message};
 use crate::interception::{Call, Interception, define_interceptions};
-use crate::postgres::{borrow_text, read_global};
-use crate::startup::{find_server, get_server};
+use crate::postgres::{borrow_text, read_global, sys};
+use crate::server::{find_server, get_server};
 
 /// They are installed in each library when it is loaded.
 pub static IMPORTS: &[Interception] = define_interceptions!(
@@ -145,7 +144,7 @@ fn wait_while_paused() {
                 break;
             }
             libc::ppoll(ptr::null_mut(), 0, &POLL_INTERVAL, (&raw const sys::UnBlockSig).cast());
-            crate::release::process_interrupts();
+            crate::postgres::process_interrupts();
         }
     }
     revocation::IS_WAITING.store(false, Relaxed);

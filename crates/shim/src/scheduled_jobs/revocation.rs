@@ -10,10 +10,11 @@ use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
 use branchline_compute_shared::JobAdmission;
 use rustix::process::getpid;
 
+use super::find_extension_worker;
 use super::launcher::find_launcher;
-use super::{find_extension_worker, sys};
 use crate::errors::{ADMIN_SHUTDOWN, raise_error};
-use crate::startup::get_server;
+use crate::postgres::sys;
+use crate::server::get_server;
 
 /// The version of `ScheduledJobs` at this process's last admission. It is zero before the first.
 static ADMITTED_VERSION: AtomicU64 = AtomicU64::new(0);

@@ -3,8 +3,8 @@
 use branchline_postgres_format::SequenceTuple;
 use branchline_types::{Fork, RelationFork, RelationId};
 
-use super::sys::{self, Oid};
 use crate::postgres::LockedBuffer;
+use crate::postgres::sys::{self, Oid};
 
 pub struct SequenceBuffer(LockedBuffer);
 

@@ -2,23 +2,18 @@
 //!
 //! PostgreSQL's own lists of files to remove name them, whichever command was the cause.
 
-use std::ffi::{c_char, c_void};
+use std::ffi::c_char;
 use std::ptr;
 
 use branchline_types::RelationId;
 
 use super::buffer::SequenceBuffer;
-use super::sys::{self, Oid};
 use super::{SequenceName, log_rewind};
 use crate::catalog_scan::scan_catalog;
+use crate::postgres::sys::{self, Oid};
 use crate::postgres::{has_transaction_id, iterate_removed_files};
 
-pub fn install_callback() {
-    // SAFETY: the callback ignores its argument.
-    unsafe { sys::RegisterXactCallback(Some(handle_transaction_event), ptr::null_mut()) };
-}
-
-extern "C" fn handle_transaction_event(event: sys::XactEvent, _: *mut c_void) {
+pub fn handle_transaction_event(event: sys::XactEvent) {
     if matches!(event, sys::XACT_EVENT_PRE_COMMIT | sys::XACT_EVENT_PRE_PREPARE) && has_transaction_id() {
         iterate_removed_files(true).for_each(log_removed_file);
         iterate_removed_files(false).for_each(log_new_file);

@@ -5,7 +5,6 @@
 mod buffer;
 mod files;
 mod names;
-pub mod sys;
 
 use std::ffi::{c_char, c_int};
 use std::ptr;
@@ -14,12 +13,9 @@ use branchline_page_protocol::encode_sequence_rewind;
 use branchline_types::{RewindCause, SequenceRewind};
 
 pub use self::buffer::SequenceBuffer;
-use crate::postgres::{borrow_text, insert_noop_record, read_global};
-
-pub fn install_hooks() {
-    names::install_hook();
-    files::install_callback();
-}
+pub use self::files::handle_transaction_event;
+pub use self::names::observe_access;
+use crate::postgres::{borrow_text, insert_noop_record, read_global, sys};
 
 /// What identifies a sequence on another branch.
 #[derive(Clone, Copy)]

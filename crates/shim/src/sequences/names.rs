@@ -4,39 +4,20 @@
 //!
 //! The sequences of a dropped database cannot be read from here, so a move reads them from the state before the drop.
 
-use std::ffi::{c_int, c_void};
 use std::ptr;
-use std::sync::OnceLock;
 
 use branchline_types::SequenceRewind;
 
-use super::sys::{self, Oid};
 use super::{SequenceName, log_rewind};
 use crate::catalog_scan::{read_leading_oids, scan_catalog};
-use crate::postgres::{borrow_text, read_global};
-
-static NEXT_ACCESS_HOOK: OnceLock<sys::object_access_hook_type> = OnceLock::new();
-
-pub fn install_hook() {
-    NEXT_ACCESS_HOOK.get_or_init(|| read_global!(object_access_hook));
-    // SAFETY: the postmaster has one thread.
-    unsafe { sys::object_access_hook = Some(observe_access) };
-}
+use crate::postgres::borrow_text;
+use crate::postgres::sys::{self, Oid};
 
 /// The catalog cache still has the object's old row. PostgreSQL does not say what has changed, and a name that stays is
 /// harmless in the log.
-unsafe extern "C" fn observe_access(
-    access: sys::ObjectAccessType,
-    class: Oid,
-    object: Oid,
-    column: c_int,
-    argument: *mut c_void,
-) {
-    // SAFETY: the arguments are PostgreSQL's. It reports these changes in a writing transaction.
+pub fn observe_access(access: sys::ObjectAccessType, class: Oid, object: Oid) {
+    // SAFETY: PostgreSQL reports these changes in a writing transaction.
     unsafe {
-        if let Some(Some(next_hook)) = NEXT_ACCESS_HOOK.get() {
-            next_hook(access, class, object, column, argument);
-        }
         match (access, class) {
             (sys::OAT_DROP, sys::DatabaseRelationId) => log_database_name(object, false),
             (sys::OAT_POST_ALTER, sys::DatabaseRelationId) => log_database_name(object, true),

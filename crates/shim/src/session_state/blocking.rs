@@ -1,6 +1,6 @@
 //! Finds the state that no other backend can be given.
 
-use std::ffi::c_void;
+use std::cell::Cell;
 use std::ptr;
 use std::sync::OnceLock;
 use std::sync::atomic::AtomicBool;
@@ -8,8 +8,8 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use branchline_session_protocol::{BlockingReason, StateChange};
 
-use super::sys::{self, config_generic};
 use super::{cursors, lock_summary};
+use crate::postgres::sys::{self, config_generic};
 
 static PERMANENT_REASON: OnceLock<BlockingReason> = OnceLock::new();
 static HAS_CHANGED_OBJECTS: AtomicBool = AtomicBool::new(false);
@@ -29,29 +29,18 @@ pub fn take_write(previous_reason: Option<&BlockingReason>, reason: Option<&Bloc
     (HAS_FINISHED_WRITE.swap(false, Relaxed) && is_unmovable).then_some(StateChange::UnmovableWrite)
 }
 
-pub fn install_callback() {
-    // SAFETY: a built-in setting lives as long as the process.
-    unsafe {
-        let seed = sys::find_option(c"seed".as_ptr(), false, false, sys::ERROR);
-        sys::RegisterXactCallback(Some(check_seed), seed.cast());
-        sys::RegisterSubXactCallback(Some(check_seed_in_subtransaction), seed.cast());
-    }
-}
+thread_local!(static SEED_SETTING: Cell<*mut config_generic> = const { Cell::new(std::ptr::null_mut()) });
 
-unsafe extern "C" fn check_seed_in_subtransaction(
-    _: sys::SubXactEvent,
-    _: sys::SubTransactionId,
-    _: sys::SubTransactionId,
-    seed: *mut c_void,
-) {
-    // SAFETY: both callbacks have the same argument.
-    unsafe { check_seed(sys::XACT_EVENT_ABORT, seed) }
+pub fn locate_seed_setting() {
+    // SAFETY: the name is a C string.
+    SEED_SETTING.set(unsafe { sys::find_option(c"seed".as_ptr(), false, false, sys::ERROR) });
 }
 
 /// A setting has a stack of earlier values if the transaction has set it. A rollback does not undo the seed's effect.
-unsafe extern "C" fn check_seed(_: sys::XactEvent, seed: *mut c_void) {
-    // SAFETY: `install_callback` passes the setting.
-    if !unsafe { config_generic::stack.read_value(seed.cast()) }.is_null() {
+pub fn check_seed() {
+    let seed = SEED_SETTING.get();
+    // SAFETY: a built-in setting lives as long as the process.
+    if !seed.is_null() && !unsafe { config_generic::stack.read_value(seed) }.is_null() {
         record_permanent_reason(BlockingReason::RandomSeed);
     }
 }

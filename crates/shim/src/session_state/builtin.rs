@@ -1,6 +1,6 @@
 //! Calls built-in SQL functions without an executor, which would read catalogs.
 
-use super::sys::{self, Datum, FmgrInfo, FunctionCallInfoBaseData, Oid, ReturnSetInfo};
+use crate::postgres::sys::{self, Datum, FmgrInfo, FunctionCallInfoBaseData, Oid, ReturnSetInfo};
 
 /// It is allocated in the current memory context.
 pub struct BuiltinCall(*mut FunctionCallInfoBaseData);

@@ -1,41 +1,28 @@
 //! A session's `LISTEN` registrations.
 
-use std::ffi::{CStr, CString, c_int, c_void};
+use std::ffi::{CStr, CString, c_int};
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 
 use branchline_session_protocol::StateChange;
 
 use super::builtin::BuiltinCall;
-use super::{output, sys};
+use super::output;
 use crate::errors::{FEATURE_NOT_SUPPORTED, raise_error};
-use crate::startup::find_server;
-use crate::warming::sys::IsTransactionState;
+use crate::postgres::locks::{NOTIFICATION_LOCK, has_queued_notifications};
+use crate::postgres::sys::{self, IsTransactionState};
+use crate::server::find_server;
 
 static MAY_HAVE_CHANGED: AtomicBool = AtomicBool::new(false);
 static HAS_REPORTED_CHANNELS: AtomicBool = AtomicBool::new(false);
 
-/// The `LOCKTAG` that `PreCommit_Notify` locks, from before it queues notifications until the transaction has ended.
-const NOTIFICATION_LOCK: [u32; 4] =
-    [0, sys::DatabaseRelationId, 0, u32::from_ne_bytes([0, 0, sys::LOCKTAG_OBJECT, sys::DEFAULT_LOCKMETHOD])];
-
-/// Tells whether the committing transaction has notifications.
-pub fn has_queued_notifications() -> bool {
-    // SAFETY: the array has the layout of a `LOCKTAG`.
-    unsafe { sys::LockHeldByMe(NOTIFICATION_LOCK.as_ptr().cast(), sys::AccessExclusiveLock, false) }
-}
-
-pub fn install_callback() {
-    extern "C" fn observe_commit(event: sys::XactEvent, _: *mut c_void) {
-        if let Some(server) = find_server().filter(|server| event == sys::XACT_EVENT_COMMIT && !server.has_notified())
-            && crate::postgres::has_transaction_id()
-            && has_queued_notifications()
-        {
-            server.record_notification();
-        }
+pub fn observe_commit(event: sys::XactEvent) {
+    if let Some(server) = find_server().filter(|server| event == sys::XACT_EVENT_COMMIT && !server.has_notified())
+        && crate::postgres::has_transaction_id()
+        && has_queued_notifications()
+    {
+        server.record_notification();
     }
-    // SAFETY: the callback ignores its argument.
-    unsafe { sys::RegisterXactCallback(Some(observe_commit), std::ptr::null_mut()) };
 }
 
 pub fn record_change() {

@@ -2,8 +2,7 @@
 
 use std::ffi::{c_char, c_int};
 
-use super::hash_table::HashTable;
-use super::sys;
+use crate::postgres::{HashTable, sys};
 
 static PORTALS: HashTable = HashTable::new(c"Portal hash");
 

@@ -12,7 +12,7 @@ use std::sync::{Mutex, OnceLock};
 use branchline_session_protocol::{BlockingReason, StateChange};
 
 use super::blocking::record_permanent_reason;
-use super::sys::{self, Oid};
+use crate::postgres::sys::{self, Oid};
 use crate::postgres::{get_library_name, get_setting};
 
 /// A final `*` matches any suffix, such as a version number.

@@ -12,9 +12,10 @@ use std::num::NonZeroU32;
 
 use branchline_session_protocol::ShareLocks;
 
-use super::locks::{LOCAL_LOCKS, is_held, iterate_owners, list_transaction_owners, read_lock};
-use super::sys::{self, LOCALLOCKTAG, ResourceOwnerData};
-use crate::release::get_local_transaction_id;
+use super::locks::{iterate_owners, list_transaction_owners};
+use crate::postgres::get_local_transaction_id;
+use crate::postgres::locks::{LOCAL_LOCKS, is_held, read_lock};
+use crate::postgres::sys::{self, LOCALLOCKTAG, ResourceOwnerData};
 
 thread_local!(static SUMMARY: RefCell<Option<LockSummary>> = const { RefCell::new(None) });
 

@@ -4,44 +4,19 @@
 //! again, and a transaction that arrives later fails if one of its tables has changed.
 
 use std::cell::RefCell;
-use std::ffi::{c_int, c_void};
+use std::ffi::c_int;
 use std::sync::Once;
 
 use branchline_session_protocol::RelationLock;
 
-use super::hash_table::HashTable;
-use super::sys::{self, LOCALLOCKTAG, LOCKTAG, ResourceOwnerData};
 use crate::errors::{FEATURE_NOT_SUPPORTED, SERIALIZATION_FAILURE, raise_error};
+use crate::postgres::locks::iterate_locks;
 use crate::postgres::read_global;
-use crate::startup::find_server;
+use crate::postgres::sys::{self, LOCKTAG, ResourceOwnerData};
+use crate::server::find_server;
+use crate::utility_commands::may_have_effects;
 
-pub(super) static LOCAL_LOCKS: HashTable = HashTable::new(c"LOCALLOCK hash");
 thread_local!(static TRANSFERRED_LOCKS: RefCell<Vec<RelationLock>> = const { RefCell::new(Vec::new()) });
-
-pub fn install_callback() {
-    // SAFETY: the callback ignores its argument.
-    unsafe { sys::RegisterXactCallback(Some(record_changed_relations), std::ptr::null_mut()) };
-}
-
-pub(super) fn is_held(entry: *mut LOCALLOCKTAG) -> bool {
-    // SAFETY: the entry is a live `LOCALLOCK`. A request that has failed leaves one with a count of zero.
-    unsafe { entry.byte_add(sys::LOCK_COUNT_OFFSET).cast::<i64>().read() > 0 }
-}
-
-/// Returns the lock with its mode, or `None` if it is not on a relation.
-pub(super) fn read_lock(entry: *mut LOCALLOCKTAG) -> Option<(RelationLock, c_int)> {
-    // SAFETY: the entry is live, and starts with a `LOCKTAG`.
-    unsafe {
-        let database = LOCKTAG::locktag_field1.read_value(entry.cast());
-        let relation = LOCKTAG::locktag_field2.read_value(entry.cast());
-        (LOCKTAG::locktag_type.read_value(entry.cast()) == sys::LOCKTAG_RELATION)
-            .then(|| (RelationLock { database, relation }, LOCALLOCKTAG::mode.read_value(entry)))
-    }
-}
-
-fn iterate_locks() -> impl Iterator<Item = Option<(RelationLock, c_int)>> {
-    LOCAL_LOCKS.list_entries().into_iter().filter(|&entry| is_held(entry)).map(read_lock)
-}
 
 /// Yields `owner`, unless it is null, and then its ancestors.
 pub(super) fn iterate_owners(owner: *mut ResourceOwnerData) -> impl Iterator<Item = *mut ResourceOwnerData> {
@@ -60,15 +35,7 @@ pub(super) fn list_transaction_owners() -> Vec<*mut ResourceOwnerData> {
     owners
 }
 
-/// Returns the relations on which this process has a `ROW EXCLUSIVE` lock.
-pub fn list_write_locks() -> Vec<sys::Oid> {
-    // Every process creates the table at its start and keeps it, so its absence must not pass for having no locks.
-    LOCAL_LOCKS.get_table();
-    let write_locks = iterate_locks().flatten().filter(|(_, mode)| *mode == sys::RowExclusiveLock);
-    write_locks.map(|(lock, _)| lock.relation).collect()
-}
-
-extern "C" fn record_changed_relations(event: sys::XactEvent, _: *mut c_void) {
+pub fn record_changed_relations(event: sys::XactEvent) {
     // SAFETY: it is a plain variable of this process.
     if unsafe { sys::MyXactFlags } & sys::XACT_FLAGS_ACQUIREDACCESSEXCLUSIVELOCK != 0
         && matches!(event, sys::XACT_EVENT_PRE_COMMIT | sys::XACT_EVENT_PRE_PREPARE)
@@ -84,7 +51,7 @@ extern "C" fn record_changed_relations(event: sys::XactEvent, _: *mut c_void) {
 pub fn wait_for_transfers(command: &[u8]) {
     if let Some(transfers) = find_server().map(|server| server.get_lock_transfers())
         && transfers.has_pending_transfers()
-        && (command == b"LOCK TABLE" || super::transaction::may_have_effects(command))
+        && (command == b"LOCK TABLE" || may_have_effects(command))
         && !matches!(command, b"DISCARD ALL" | b"LISTEN" | b"NOTIFY" | b"SET CONSTRAINTS" | b"UNLISTEN")
     {
         transfers.wait_for_transfers();

@@ -9,7 +9,6 @@ mod blocking;
 mod builtin;
 mod channels;
 mod cursors;
-pub mod hash_table;
 mod libraries;
 mod lock_summary;
 mod locks;
@@ -17,67 +16,36 @@ mod output;
 mod sequences;
 mod settings;
 mod statements;
-pub mod sys;
 mod transaction;
 mod type_names;
 
-use std::env;
 use std::ffi::{c_char, c_int, c_void};
-use std::sync::{LazyLock, Mutex, OnceLock};
+use std::sync::{LazyLock, Mutex};
 
 use branchline_session_protocol::{
     BlockingReason, FAILED_TRANSACTION_QUERY, OpenTransaction, REPORT_TOKEN_SETTING, RESTORE_QUERY, Restoration,
-    SESSION_KEY_VARIABLE, SessionKey, SessionState, StateChange, decode_message,
+    SessionState, StateChange, decode_message,
 };
 use branchline_types::BranchId;
 
-pub use self::blocking::record_finished_write;
-pub use self::channels::{finish_notifications, has_queued_notifications};
+pub use self::blocking::{check_seed, record_finished_write};
+pub use self::channels::finish_notifications;
 pub use self::cursors::has_shared_snapshot;
-pub use self::hash_table::HashTable;
-pub use self::locks::list_write_locks;
-pub use self::output::{ERROR_RESPONSE, READY_FOR_QUERY, replace_put_message};
 pub use self::sequences::{discard_outdated_sequence_caches, record_setval};
-pub use self::transaction::may_have_effects;
 use crate::errors::{FEATURE_NOT_SUPPORTED, raise_error};
-use crate::login_origin::find_state_key;
-use crate::postgres::{borrow_text, define_setting, read_global};
-use crate::startup::find_server;
+use crate::login_origin::{find_state_key, get_session_keys, is_report_token};
+use crate::postgres::{borrow_text, define_setting, read_global, sys};
+use crate::server::find_server;
 use crate::warming;
 
 const MAX_RESTORATION_BYTES: c_int = 256 << 20;
 
-static SESSION_KEYS: OnceLock<Vec<SessionKey>> = OnceLock::new();
-static NEXT_HOOKS: OnceLock<(sys::object_access_hook_type, sys::ProcessUtility_hook_type)> = OnceLock::new();
-
-pub fn install_hooks() {
-    SESSION_KEYS.get_or_init(|| {
-        env::var(SESSION_KEY_VARIABLE).unwrap_or_default().split(',').filter_map(SessionKey::parse_hex).collect()
-    });
+pub fn define_settings() {
     let description = c"Makes the backend report its session state to a gateway.";
     let hooks: (_, sys::GucStringAssignHook, sys::GucShowHook) = (None, Some(start_reports), Some(hide_token));
     define_setting(REPORT_TOKEN_SETTING, description, sys::PGC_BACKEND, sys::GUC_NO_SHOW_ALL, hooks);
     crate::client_address::define_address_setting();
-    crate::reply_filter::install_hook();
     settings::initialize_postmaster();
-    locks::install_callback();
-    channels::install_callback();
-    NEXT_HOOKS.get_or_init(|| (read_global!(object_access_hook), read_global!(ProcessUtility_hook)));
-    // SAFETY: the postmaster has one thread.
-    unsafe {
-        env::remove_var(SESSION_KEY_VARIABLE);
-        sys::object_access_hook = Some(observe_access);
-        sys::ProcessUtility_hook = Some(process_utility);
-    }
-}
-
-pub fn get_session_keys() -> &'static [SessionKey] {
-    SESSION_KEYS.wait()
-}
-
-pub fn is_report_token(text: &[u8]) -> bool {
-    let token = SessionKey::parse_hex(&String::from_utf8_lossy(text));
-    get_session_keys().iter().any(|key| token == Some(key.derive_report_token()))
 }
 
 extern "C" fn hide_token() -> *const c_char {
@@ -94,17 +62,11 @@ unsafe extern "C" fn start_reports(value: *const c_char, _: *mut c_void) {
     if is_authentic && read_global!(MyBackendType) == sys::B_BACKEND && !output::is_intercepted() {
         settings::record_server_settings();
         libraries::install_hooks();
-        blocking::install_callback();
-        transaction::install_callback();
+        blocking::locate_seed_setting();
+        type_names::install_callback();
         warming::locate_catalog_caches();
         output::intercept_messages();
     }
-}
-
-/// Tells whether the transaction already has the snapshot of all its statements.
-pub fn has_fixed_snapshot() -> bool {
-    // SAFETY: these are plain variables of this process.
-    unsafe { sys::FirstSnapshotSet && sys::XactIsoLevel >= sys::XACT_REPEATABLE_READ }
 }
 
 /// Returns what has changed since the last call. `status` is the body of `ReadyForQuery`.
@@ -202,7 +164,9 @@ fn restore_state() {
         raise_error(sys::FATAL, FEATURE_NOT_SUPPORTED, "only a gateway can restore a session's state".to_owned())
     };
     if restoration.must_wait_for_promotion && find_server().is_some() {
-        crate::release::wait_for_promotion();
+        crate::promotion::wait_for_promotion();
+        // The input arrived while the server was a standby, which needs no lease.
+        crate::lease::wait_for_lease();
     }
     for change in &restoration.changes {
         match change {
@@ -217,7 +181,7 @@ fn restore_state() {
                 transaction::restore_transaction(transaction)
             }
             StateChange::TransferredLocks { locks, is_awaited } => locks::replace_transferred_locks(locks, *is_awaited),
-            StateChange::RouteVersion(version) => crate::admission::adopt_route_version(*version),
+            StateChange::RouteVersion(version) => crate::route::adopt_route_version(*version),
             StateChange::BranchDeparture => statements::describe_final_types(),
             StateChange::CacheProfile(profile) => warming::request_warming(profile),
             StateChange::BlockingReason(_) | StateChange::OpenTransaction(_) | StateChange::UnmovableWrite => {}
@@ -225,22 +189,11 @@ fn restore_state() {
     }
 }
 
-unsafe extern "C" fn process_utility(
-    statement: *mut sys::PlannedStmt,
-    text: *const c_char,
-    is_tree_read_only: bool,
-    context: sys::ProcessUtilityContext,
-    parameters: *mut sys::ParamListInfoData,
-    environment: *mut sys::QueryEnvironment,
-    destination: *mut sys::DestReceiver,
-    completion: *mut sys::QueryCompletion,
-) {
-    let next_hook = NEXT_HOOKS.get().and_then(|hooks| hooks.1).unwrap_or(sys::standard_ProcessUtility);
-    // SAFETY: the statement is PostgreSQL's, and a command's name is static.
-    let command = unsafe {
-        let tag = sys::CreateCommandTag(sys::PlannedStmt::utilityStmt.read_value(statement));
-        borrow_text(sys::GetCommandTagName(tag))
-    };
+/// Calls `run_statement`, unless the statement only carries a restoration.
+///
+/// # Safety
+/// `statement` is a parse tree with the tag `command`.
+pub unsafe fn wrap_utility_statement(statement: *mut sys::Node, command: &[u8], run_statement: impl FnOnce()) {
     locks::wait_for_transfers(command);
     let command = if output::is_intercepted() { command } else { b"" };
     // SAFETY: it only reads a variable.
@@ -257,38 +210,30 @@ unsafe extern "C" fn process_utility(
         b"UNLISTEN" if is_running_query(FAILED_TRANSACTION_QUERY) => output::raise_forced_rollback(),
         _ => {}
     }
-    // SAFETY: the arguments are PostgreSQL's.
-    unsafe { next_hook(statement, text, is_tree_read_only, context, parameters, environment, destination, completion) };
+    run_statement();
     match command {
         b"UNLISTEN" if is_running_query(RESTORE_QUERY) => restore_state(),
         b"PREPARE" | b"DEALLOCATE" | b"DEALLOCATE ALL" | b"DISCARD ALL" => statements::record_changes(),
         // SAFETY: only a `TransactionStmt` has these names.
-        b"SAVEPOINT" | b"RELEASE" | b"ROLLBACK" => unsafe {
-            transaction::record_savepoint_command(sys::PlannedStmt::utilityStmt.read_value(statement).cast())
-        },
+        b"SAVEPOINT" | b"RELEASE" | b"ROLLBACK" => unsafe { transaction::record_savepoint_command(statement.cast()) },
         // PostgreSQL would end the failed transaction without an error.
         b"COMMIT" | b"PREPARE TRANSACTION" if output::has_unreported_rollback() => output::raise_forced_rollback(),
         _ => {}
     }
 }
 
-unsafe extern "C" fn observe_access(
-    access: sys::ObjectAccessType,
-    class: sys::Oid,
-    object: sys::Oid,
-    column: c_int,
-    argument: *mut c_void,
-) {
-    if access == sys::OAT_FUNCTION_EXECUTE && find_server().is_some() {
-        crate::admission::admit_function_call();
-    }
+pub fn observe_access(access: sys::ObjectAccessType, object: sys::Oid) {
     if access == sys::OAT_FUNCTION_EXECUTE && output::is_intercepted() {
         transaction::record_function_call(object);
     }
     blocking::record_access(access, object);
-    crate::release::catalog_changes::record_access(access, class, object);
-    if let Some((Some(next_hook), _)) = NEXT_HOOKS.get() {
-        // SAFETY: the arguments are PostgreSQL's.
-        unsafe { next_hook(access, class, object, column, argument) }
+}
+
+pub fn handle_transaction_event(event: sys::XactEvent) {
+    if output::is_intercepted() {
+        transaction::handle_transaction_event(event);
+        blocking::check_seed();
     }
+    channels::observe_commit(event);
+    locks::record_changed_relations(event);
 }

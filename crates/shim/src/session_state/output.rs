@@ -11,16 +11,15 @@ use branchline_session_protocol::{
     encode_forced_rollback_error, encode_message,
 };
 
-use super::sys::{self, PQcommMethods};
 use super::{collect_changes, cursors, is_running_query, statements, type_names};
-use crate::errors::outcome::{self, has_field};
-use crate::errors::{ADMIN_SHUTDOWN, SERIALIZATION_FAILURE, raise_error};
+use crate::errors::{ADMIN_SHUTDOWN, SERIALIZATION_FAILURE, has_field, raise_error};
+use crate::outcome;
+use crate::postgres::sys::{self, PQcommMethods};
+use crate::reply_filter::{ERROR_RESPONSE, READY_FOR_QUERY, replace_put_message};
 
 const PARSE_COMPLETE: u8 = b'1';
 const CLOSE_COMPLETE: u8 = b'3';
 const COMMAND_COMPLETE: u8 = b'C';
-pub const ERROR_RESPONSE: u8 = b'E';
-pub const READY_FOR_QUERY: u8 = b'Z';
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum OutputState {
@@ -41,20 +40,6 @@ pub fn is_intercepted() -> bool {
 
 pub fn intercept_messages() {
     NEXT_METHOD.get_or_init(|| replace_put_message(Some(put_message)));
-    outcome::install_callback();
-}
-
-/// Makes `method` send this process's protocol messages, and returns the previous one.
-pub fn replace_put_message(method: sys::PutMessageMethod) -> sys::PutMessageMethod {
-    type Methods = [usize; sys::PROTOCOL_METHODS_SIZE / size_of::<usize>()];
-    // SAFETY: the structure consists of function pointers, and its copy lives as long as the process.
-    unsafe {
-        let methods = Box::into_raw(Box::new(sys::PqCommMethods.cast::<Methods>().read())).cast();
-        let previous_method = PQcommMethods::putmessage.read_value(methods);
-        PQcommMethods::putmessage.write_value(methods, method);
-        sys::PqCommMethods = methods;
-        previous_method
-    }
 }
 
 /// [`REPORT_TAG`] says what it means.

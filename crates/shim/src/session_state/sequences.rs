@@ -10,8 +10,8 @@ use std::ptr;
 use branchline_session_protocol::{SequenceValues, StateChange};
 
 use super::builtin::BuiltinCall;
-use super::hash_table::HashTable;
-use crate::warming::sys::{self, Oid};
+use crate::postgres::HashTable;
+use crate::postgres::sys::{self, Oid};
 
 /// An entry of `SEQUENCES`. No header declares it, so the tests of moved connections are what checks this layout.
 #[repr(C)]

@@ -9,10 +9,9 @@ use std::sync::{Mutex, OnceLock};
 
 use branchline_session_protocol::{Setting, StateChange, UncommittedSetting};
 
-use super::hash_table::HashTable;
-use super::sys::{self, GucSource, config_generic, dlist_node};
 use crate::errors::{INVALID_AUTHORIZATION, raise_error};
-use crate::postgres::borrow_text;
+use crate::postgres::sys::{self, GucSource, config_generic, dlist_node};
+use crate::postgres::{HashTable, borrow_text};
 
 /// The sources of `ALTER ROLE` and `ALTER DATABASE`.
 const DEFAULT_SOURCES: RangeInclusive<GucSource> = sys::PGC_S_GLOBAL..=sys::PGC_S_DATABASE_USER;

@@ -12,10 +12,10 @@ use std::{ptr, slice};
 use branchline_session_protocol::{BlockingReason, PreparedStatement, StateChange, TypeDescription};
 
 use super::blocking::record_permanent_reason;
-use super::hash_table::HashTable;
-use super::sys::{self, CachedPlanSource, RawStmt, TupleDescData};
 use super::type_names::{self, describe_changed_type, describe_moved_type, describe_type};
 use crate::errors::{FEATURE_NOT_SUPPORTED, raise_error};
+use crate::postgres::HashTable;
+use crate::postgres::sys::{self, CachedPlanSource, RawStmt, TupleDescData};
 
 /// Bounds the memory that one connection takes in its gateway.
 const MAX_STATEMENT_BYTES: usize = 64 << 20;

@@ -1,42 +1,20 @@
 //! Classifies an open transaction by what a swap can do with it, and restarts one that has moved here.
 
 use std::cell::RefCell;
-use std::ffi::{c_int, c_void};
+use std::ffi::c_int;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 
 use branchline_session_protocol::{OpenTransaction, RestartableTransaction, SessionState, Setting};
 
-use super::sys::{self, TransactionStmt};
-use super::{blocking, cursors, libraries, lock_summary, locks, settings, statements, type_names};
-use crate::admission::{admit_moved_transaction, is_admitted, is_read_only_endpoint};
+use super::{blocking, cursors, libraries, lock_summary, locks, settings, statements};
+use crate::admission::{admit_moved_transaction, is_admitted};
 use crate::errors::{ADMIN_SHUTDOWN, raise_error};
-use crate::postgres::{borrow_text, has_transaction_id};
+use crate::postgres::sys::{self, TransactionStmt};
+use crate::postgres::{borrow_text, has_fixed_snapshot, has_transaction_id};
+use crate::route::is_read_only_endpoint;
+use crate::utility_commands::may_have_effects;
 
-/// The utility commands that leave only state that `classify_transaction` sees.
-const RESTARTABLE_COMMANDS: &[&[u8]] = &[
-    b"BEGIN",
-    b"CLOSE CURSOR",
-    b"CLOSE CURSOR ALL",
-    b"COMMIT",
-    b"COPY",
-    b"DEALLOCATE",
-    b"DEALLOCATE ALL",
-    b"DECLARE CURSOR",
-    b"EXECUTE",
-    b"EXPLAIN",
-    b"FETCH",
-    b"LOCK TABLE",
-    b"MOVE",
-    b"PREPARE",
-    b"RELEASE",
-    b"RESET",
-    b"ROLLBACK",
-    b"SAVEPOINT",
-    b"SET",
-    b"SHOW",
-    b"START TRANSACTION",
-];
 /// A gateway can hold a request that may write for as long as a drain takes.
 const MIN_TIMEOUT_MS: c_int = 60_000;
 
@@ -49,22 +27,17 @@ static HAS_RUN_SET: AtomicBool = AtomicBool::new(false);
 static HAS_UNREPORTED_COMMIT: AtomicBool = AtomicBool::new(false);
 thread_local!(static SAVEPOINTS: RefCell<Vec<Vec<u8>>> = const { RefCell::new(Vec::new()) });
 
-pub fn install_callback() {
-    extern "C" fn handle_transaction_event(event: sys::XactEvent, _: *mut c_void) {
-        if event == sys::XACT_EVENT_PRE_COMMIT {
-            statements::update_type_names();
-        }
-        if matches!(event, sys::XACT_EVENT_COMMIT | sys::XACT_EVENT_ABORT | sys::XACT_EVENT_PREPARE) {
-            for flag in [&MAY_HAVE_EFFECTS, &HAS_EXPORTED_SNAPSHOT, &HAS_RUN_SET] {
-                flag.store(false, Relaxed);
-            }
-            HAS_UNREPORTED_COMMIT.fetch_or(event != sys::XACT_EVENT_ABORT, Relaxed);
-            SAVEPOINTS.take();
-        }
+pub fn handle_transaction_event(event: sys::XactEvent) {
+    if event == sys::XACT_EVENT_PRE_COMMIT {
+        statements::update_type_names();
     }
-    // SAFETY: the callback ignores its argument.
-    unsafe { sys::RegisterXactCallback(Some(handle_transaction_event), std::ptr::null_mut()) };
-    type_names::install_callback();
+    if matches!(event, sys::XACT_EVENT_COMMIT | sys::XACT_EVENT_ABORT | sys::XACT_EVENT_PREPARE) {
+        for flag in [&MAY_HAVE_EFFECTS, &HAS_EXPORTED_SNAPSHOT, &HAS_RUN_SET] {
+            flag.store(false, Relaxed);
+        }
+        HAS_UNREPORTED_COMMIT.fetch_or(event != sys::XACT_EVENT_ABORT, Relaxed);
+        SAVEPOINTS.take();
+    }
 }
 
 pub fn record_complete_report() {
@@ -75,11 +48,6 @@ pub fn record_complete_report() {
 pub fn take_committed_settings(status: &[u8]) -> Option<Vec<Setting>> {
     let is_due = status == b"T" && HAS_UNREPORTED_COMMIT.load(Relaxed);
     is_due.then(settings::list_committed_settings)?.inspect(|_| record_complete_report())
-}
-
-/// The statements inside `CALL` and `DO` are checked by themselves.
-pub fn may_have_effects(command: &[u8]) -> bool {
-    !RESTARTABLE_COMMANDS.contains(&command) && !matches!(command, b"CALL" | b"DO")
 }
 
 pub fn record_command(command: &[u8]) {
@@ -121,7 +89,7 @@ fn list_savepoints() -> Option<Vec<String>> {
 }
 
 pub fn record_function_call(function: sys::Oid) {
-    crate::release::record_function_call(function);
+    crate::direct_reads::record_function_call(function);
     // A local value can hide a session value that the commit would reveal.
     HAS_RUN_SET.fetch_or(function == sys::F_SET_CONFIG, Relaxed);
     HAS_EXPORTED_SNAPSHOT.fetch_or(function == sys::F_PG_EXPORT_SNAPSHOT, Relaxed);
@@ -144,7 +112,7 @@ pub fn classify_transaction(status: &[u8], last_state: &SessionState) -> Option<
         _ if has_transaction_id() => None,
         // Other connections import a snapshot from the current server, and a held cursor outlasts its transaction.
         _ if HAS_EXPORTED_SNAPSHOT.load(Relaxed) || cursors::has_held_cursors() => None,
-        _ if super::has_fixed_snapshot() => {
+        _ if has_fixed_snapshot() => {
             let may_write_later =
                 || settings::has_nested_access_mode() && !crate::release::is_released_snapshot_reader();
             let has_no_effects =

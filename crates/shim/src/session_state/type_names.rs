@@ -14,9 +14,9 @@ use std::sync::atomic::Ordering::Relaxed;
 use branchline_session_protocol::{TypeDescription, encode_error};
 
 use super::find_branch;
-use crate::errors::outcome::has_field;
+use crate::errors::has_field;
 use crate::postgres::borrow_text;
-use crate::warming::sys::{self, AttrNumber, Datum, HeapTupleData, Oid};
+use crate::postgres::sys::{self, AttrNumber, Datum, HeapTupleData, Oid};
 
 const MAX_LISTED_TYPES: usize = 8;
 

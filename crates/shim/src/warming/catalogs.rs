@@ -8,7 +8,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use branchline_session_protocol::{CatalogEntry, CatalogKey};
 
 use super::steps::StepRunner;
-use super::sys::{self, CatCList, CatCTup, CatCache, Datum, borrow_field, iterate_linked_list};
+use crate::postgres::sys::{self, CatCList, CatCTup, CatCache, Datum, borrow_field, iterate_linked_list};
 
 /// Bounds a profile's size, which is about 8 bytes for each entry.
 const MAX_ENTRIES_PER_CACHE: usize = 512;

@@ -6,7 +6,7 @@ use std::ffi::{c_char, c_int, c_void};
 
 use super::relations::TableTrigger;
 use super::steps::{StepRunner, abort_step};
-use super::sys::{self, FunctionCallInfoBaseData, Oid, TriggerData, TupleTableSlot, borrow_field};
+use crate::postgres::sys::{self, FunctionCallInfoBaseData, Oid, TriggerData, TupleTableSlot, borrow_field};
 
 extern "C" fn refuse_planning(
     _: *mut sys::Query,

@@ -15,7 +15,6 @@ mod plans;
 mod relations;
 mod status_files;
 mod steps;
-pub mod sys;
 mod types;
 
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher, Hash};

@@ -9,8 +9,8 @@ use branchline_session_protocol::PlanHistory;
 
 use super::compute_hash;
 use super::steps::StepRunner;
-use super::sys::{self, CachedPlanSource, iterate_linked_list};
 use crate::postgres::borrow_text;
+use crate::postgres::sys::{self, CachedPlanSource, iterate_linked_list};
 
 const MAX_PLAN_COUNT: usize = 512;
 /// The number of custom plans after which `choose_custom_plan` considers the generic plan.

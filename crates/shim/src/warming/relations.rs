@@ -1,8 +1,10 @@
 //! Lists the relation cache, and loads its entries with the parts that PostgreSQL adds at their first use.
 
 use super::steps::{StepRunner, abort_step};
-use super::sys::{self, FormData_pg_class, Oid, RelationData, Trigger, TriggerData, TriggerDesc, borrow_field};
-use crate::session_state::HashTable;
+use crate::postgres::HashTable;
+use crate::postgres::sys::{
+    self, FormData_pg_class, Oid, RelationData, Trigger, TriggerData, TriggerDesc, borrow_field,
+};
 
 const MAX_RELATION_COUNT: usize = 1024;
 /// The levels above the leaves of a free-space map, for a table of up to 126 GB.

@@ -7,8 +7,8 @@ use std::ffi::{c_int, c_void};
 use std::ptr;
 use std::time::{Duration, Instant};
 
-use super::sys;
 use crate::errors::{FEATURE_NOT_SUPPORTED, raise_error};
+use crate::postgres::sys;
 
 /// A connection that moves during its spare backend's warming waits for the end.
 const WARMING_TIMEOUT: Duration = Duration::from_secs(2);

@@ -1,8 +1,8 @@
 //! Lists and loads the type cache. Finding a type's default operator class scans `pg_opclass`, which no other cache holds.
 
 use super::steps::StepRunner;
-use super::sys::{self, Oid, TypeCacheEntry};
-use crate::session_state::HashTable;
+use crate::postgres::HashTable;
+use crate::postgres::sys::{self, Oid, TypeCacheEntry};
 
 const MAX_TYPE_COUNT: usize = 256;
 

@@ -4,15 +4,18 @@
 //! expressions, such as `now()`, never use it. So a transaction fails only if it has both taken such a snapshot after the
 //! release, and a simple expression with a function that can read more than the catalogs, which `replies` covers.
 
+#![allow(unsafe_code)]
+
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeSet;
 
-use super::{refuse_statement, refuses_new_snapshots};
-use crate::admission::{check_snapshot_lease, is_read_only_endpoint};
 use crate::interception::{Call, Interception, define_interceptions};
+use crate::lease::check_snapshot_lease;
 use crate::postgres::read_global;
-use crate::session_state::sys::{self, Oid};
-use crate::startup::find_server;
+use crate::postgres::sys::{self, Oid};
+use crate::release::{refuse_statement, refuses_new_snapshots};
+use crate::route::is_read_only_endpoint;
+use crate::server::find_server;
 
 /// The volatile built-in functions that are known to read no data. Every other one is refused.
 const PERMITTED_FUNCTIONS: &[Oid] = &[

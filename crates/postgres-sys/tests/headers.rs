@@ -1,10 +1,12 @@
-//! Checks the shim's declarations against PostgreSQL's headers, by compiling them as C assertions.
+//! Checks the declared types against PostgreSQL's headers, and generates the constants and field offsets from them.
 
 use std::ffi::{c_int, c_uint};
 use std::fs;
+use std::path::Path;
 use std::process::Command;
 
 use branchline_runtime::{install_postgres, run_command};
+use tempfile::TempDir;
 
 const HEADERS: &str = "postgres.h access/genam.h access/relscan.h access/table.h catalog/namespace.h catalog/pg_depend.h utils/inval.h \
     catalog/pg_attrdef.h catalog/pg_constraint.h catalog/pg_enum.h catalog/pg_inherits.h catalog/pg_language.h catalog/pg_namespace.h catalog/pg_proc.h commands/async.h commands/prepare.h commands/sequence.h \
@@ -63,28 +65,32 @@ fn translate_signature(output: &str, inputs: &[&str]) -> String {
 macro_rules! declare_postgres_interface {
     (
         integers { $($integer:ident = $representation:ty;)* }
-        constants { $($constant:ident: $constant_type:ty = $value:expr;)* }
-        expressions { $($expression:ident = $result:literal => $source:literal;)* }
-        structures { $($structure:ident { $($field:ident: $field_type:ty = $offset:literal),* })* }
+        constants { $($constant:ident: $constant_type:ty;)* }
+        expressions { $($expression:ident = $source:literal;)* }
+        structures { $($structure:ident { $($field:ident: $field_type:ty),* })* }
         callbacks { $(fn $callback:ident($($input:ident: $input_type:ty),*) $(-> $output:ty)?;)* }
         variables { $($variable:ident: $variable_type:ty;)* }
         arrays { $($array:ident: $element:ty;)* }
         functions { $(fn $function:ident($($parameter:ident: $parameter_type:ty),*) $(-> $return_type:ty)?;)* }
         variadic_functions { $(fn $variadic:ident($format:ident: $format_type:ty) -> $variadic_type:ty;)* }
     ) => {
+        /// The name, the Rust type and the C expression of each constant.
+        const CONSTANTS: &[(&str, &str, &str)] = &[
+            $((stringify!($constant), stringify!($constant_type), stringify!($constant)),)*
+            $((stringify!($expression), "usize", $source),)*
+        ];
+        const STRUCTURES: &[(&str, &[(&str, &str)])] =
+            &[$((stringify!($structure), &[$((stringify!($field), stringify!($field_type))),*]),)*];
+
         /// Returns C expressions that are true if the declarations are right.
-        pub fn list_conditions() -> Vec<String> {
-            #[allow(unused_variables)]
+        fn list_conditions() -> Vec<String> {
             let locate_field = |structure, field: &str| format!("(({} *) 0)->{field}", translate_type(structure));
             let compare_function = |name, output, inputs| compare_types(&translate_type(name), &translate_signature(output, inputs));
             vec![
                 $(format!("sizeof({}) == {}", stringify!($integer), size_of::<$representation>()),)*
-                $(format!("{} == {}", stringify!($constant), { let value: i128 = $value; value }),)*
-                $(format!("({}) == {}", $source, $result),)*
-                $($(
-                    format!("offsetof({}, {}) == {}", translate_type(stringify!($structure)), stringify!($field), $offset),
-                    compare_types(&locate_field(stringify!($structure), stringify!($field)), &translate_type(stringify!($field_type))),
-                )*)*
+                $($(compare_types(
+                    &locate_field(stringify!($structure), stringify!($field)), &translate_type(stringify!($field_type))
+                ),)*)*
                 $(compare_function(stringify!($callback), stringify!($($output)?), &[$(stringify!($input_type)),*]),)*
                 $(compare_types(stringify!($variable), &translate_type(stringify!($variable_type))),)*
                 $(compare_types(concat!(stringify!($array), "[0]"), stringify!($element)),)*
@@ -99,67 +105,64 @@ macro_rules! declare_postgres_interface {
     };
 }
 
-include!("../src/postgres/declarations.rs");
+include!("../src/declarations.rs");
 
-mod session_state {
-    use super::*;
-
-    include!("../src/session_state/declarations.rs");
-}
-
-mod index_prefetch {
-    use super::*;
-
-    include!("../src/index_prefetch/declarations.rs");
-}
-
-mod early_release {
-    use super::*;
-
-    include!("../src/early_release/declarations.rs");
-}
-
-mod sequences {
-    use super::*;
-
-    include!("../src/sequences/declarations.rs");
-}
-
-mod warming {
-    use super::*;
-
-    include!("../src/warming/declarations.rs");
-}
-
-#[test]
-fn declarations_match_the_server_headers() {
+/// Returns the directory of the file `output`, which `flags` make an object file or a program.
+fn compile_with_headers(source: &str, flags: &[&str]) -> TempDir {
     let include_directory = install_postgres().unwrap().get_prefix().join("include");
     let directory = tempfile::tempdir().unwrap();
     // The pinned build was configured with a glibc that still had this header.
     fs::write(directory.path().join("xlocale.h"), "#include <locale.h>\n").unwrap();
     let includes: String = HEADERS.split_whitespace().map(|header| format!("#include \"{header}\"\n")).collect();
-    // Some conditions are constant only after optimization, so a false one calls a function that must not be called.
-    let format_check = |(index, condition): (usize, &String)| {
-        format!(
-            "extern void fail_{index}(void) __attribute__((error({condition:?})));\nif (!({condition})) fail_{index}();\n"
-        )
-    };
-    let conditions = [
-        list_conditions(),
-        session_state::list_conditions(),
-        warming::list_conditions(),
-        index_prefetch::list_conditions(),
-        early_release::list_conditions(),
-        sequences::list_conditions(),
-    ]
-    .concat();
-    let checks: Vec<_> = conditions.iter().enumerate().map(format_check).collect();
-    let functions = checks.iter().enumerate().map(|(index, check)| format!("void check_{index}(void) {{\n{check}}}\n"));
-    fs::write(directory.path().join("check.c"), includes + &functions.collect::<String>()).unwrap();
+    fs::write(directory.path().join("source.c"), includes + source).unwrap();
     let mut compiler = Command::new("cc");
-    compiler.current_dir(&directory).args(["-O2", "-D_GNU_SOURCE", "-c", "check.c", "-I."]);
+    compiler.current_dir(&directory).args(["-O2", "-D_GNU_SOURCE", "source.c", "-o", "output", "-I."]).args(flags);
     compiler.arg("-I").arg(include_directory.join("server")).arg("-I").arg(&include_directory);
     if let Err(error) = run_command(&mut compiler) {
         panic!("{error}");
     }
+    directory
+}
+
+#[test]
+fn declarations_match_the_server_headers() {
+    let format_assertion = |condition: String| format!("_Static_assert({condition}, {condition:?});\n");
+    compile_with_headers(&String::from_iter(list_conditions().into_iter().map(format_assertion)), &["-c"]);
+}
+
+fn generate_bindings() -> String {
+    let print_text = |text: &str| format!("puts({text:?});\n");
+    // PostgreSQL's headers redefine `printf`.
+    let print_value = |line: String, value: &str| format!("__builtin_printf(\"{line}\\n\", (long long) ({value}));\n");
+    let mut body = print_text(
+        "// @generated by tests/headers.rs from `declarations.rs` and PostgreSQL's headers.\n\nuse super::*;\n",
+    );
+    for (name, rust_type, expression) in CONSTANTS {
+        body += &print_value(format!("pub const {name}: {rust_type} = %lld;"), expression);
+    }
+    for (structure, fields) in STRUCTURES.iter().filter(|(_, fields)| !fields.is_empty()) {
+        body += &print_text(&format!("\nimpl {structure} {{"));
+        for (field, rust_type) in *fields {
+            let offset = format!("offsetof({}, {field})", translate_type(structure));
+            body +=
+                &print_value(format!("    pub const {field}: Field<Self, {rust_type}> = Field::new(%lld);"), &offset);
+        }
+        body += &print_text("}");
+    }
+    let directory = compile_with_headers(&format!("int main(void) {{\n{body}}}\n"), &[]);
+    let output = Command::new(directory.path().join("output")).output().unwrap();
+    assert!(output.status.success(), "{output:?}");
+    String::from_utf8(output.stdout).unwrap()
+}
+
+#[test]
+fn generated_values_match_the_server_headers() {
+    let (path, expected) = (Path::new(env!("CARGO_MANIFEST_DIR")).join("src/generated.rs"), generate_bindings());
+    if std::env::var_os("UPDATE_BINDINGS").is_some() {
+        fs::write(&path, &expected).unwrap();
+    }
+    assert!(
+        fs::read_to_string(&path).unwrap() == expected,
+        "{path:?} is outdated; src/lib.rs says how to regenerate it"
+    );
 }

@@ -3,12 +3,12 @@
 //! A commit can wait long for the log. PostgreSQL would act on the request at its next log message, such as the statement's
 //! duration, and the client would take that error for a rollback.
 
+#![allow(unsafe_code)]
+
 use std::cell::Cell;
 use std::ffi::c_int;
 
-use crate::postgres::read_global;
-use crate::release::is_waiting_for_lock;
-use crate::session_state::sys;
+use crate::postgres::{is_waiting_for_lock, read_global, sys};
 
 thread_local! {
     /// The start time of the protocol message that was cancelled during its commit.

@@ -5,6 +5,8 @@
 //! writer's lease proves that, and on a released server the catalog lease does. A transaction with a fixed snapshot, such as
 //! that of `pg_dump`, is exempt, because it needs the catalogs that match its snapshot.
 
+#![allow(unsafe_code)]
+
 use std::cell::Cell;
 use std::num::NonZeroU32;
 use std::thread;
@@ -12,14 +14,10 @@ use std::time::{Duration, Instant};
 
 use branchline_session_protocol::{REPLACEMENT_MESSAGE, encode_error};
 
-use super::{
-    RELEASED_WAIT_TIMEOUT, get_local_transaction_id, process_interrupts, refuse_statement, refuses_new_snapshots,
-    schedule_refusal,
-};
-use crate::admission::{needs_snapshot_lease, wait_for_lease_or_release};
-use crate::postgres::{has_transaction_id, read_global};
-use crate::startup::{find_server, get_server};
-use crate::warming::sys;
+use crate::lease::{needs_snapshot_lease, wait_for_lease_or_release};
+use crate::postgres::{get_local_transaction_id, has_transaction_id, process_interrupts, read_global, sys};
+use crate::release::{RELEASED_WAIT_TIMEOUT, refuse_statement, refuses_new_snapshots, schedule_refusal};
+use crate::server::{find_server, get_server};
 
 const LEASE_POLL_INTERVAL: Duration = Duration::from_millis(1);
 

@@ -1,13 +1,13 @@
 //! Tells a gateway, with an error, what the client's current batch of requests has done so far.
 
 use std::cell::Cell;
-use std::ffi::c_void;
 
 use branchline_session_protocol::{ErrorMark, INTERNAL_STATEMENT, REPLACEMENT_MESSAGE, encode_error};
 
-use crate::commit::without_xid::was_writable;
+use crate::errors::{find_field, has_field};
 use crate::postgres::{has_transaction_id, sys};
-use crate::startup::find_server;
+use crate::server::find_server;
+use crate::without_xid::was_writable;
 use crate::{admission, release};
 
 /// A gateway inspects an error of this size whole.
@@ -18,17 +18,8 @@ thread_local! {
     static MAY_HAVE_COMMITTED: Cell<bool> = const { Cell::new(false) };
 }
 
-/// A server without an agent has no other callback that calls `observe_commit`. On any other, this one would run before
-/// the check that can refuse the commit.
-pub fn install_callback() {
-    if find_server().is_none() {
-        // SAFETY: the callback ignores its argument.
-        unsafe { sys::RegisterXactCallback(Some(observe_commit), std::ptr::null_mut()) };
-    }
-}
-
 /// Must precede the callback of `postgres_fdw`, which commits a write without a local XID.
-pub extern "C" fn observe_commit(event: sys::XactEvent, _: *mut c_void) {
+pub fn observe_commit(event: sys::XactEvent) {
     let may_write = || HAS_EXECUTED.get() && was_writable();
     if matches!(event, sys::XACT_EVENT_PRE_COMMIT | sys::XACT_EVENT_PRE_PREPARE)
         && (has_transaction_id() || may_write())
@@ -55,14 +46,6 @@ pub fn may_have_committed() -> bool {
 pub fn finish_batch() {
     HAS_EXECUTED.set(false);
     MAY_HAVE_COMMITTED.set(false);
-}
-
-pub fn has_field(body: &[u8], expected: &[u8]) -> bool {
-    body.split(|&byte| byte == 0).any(|field| field == expected)
-}
-
-pub fn find_field<'a>(body: &'a [u8], tag: &[u8]) -> &'a [u8] {
-    body.split(|&byte| byte == 0).find_map(|field| field.strip_prefix(tag)).unwrap_or_default()
 }
 
 /// Returns what the gateway must get in place of the `ErrorResponse` with `body`. `has_cursors` tells whether the batch
@@ -99,7 +82,8 @@ fn encode_refusal(body: &[u8], has_cursors: impl FnOnce() -> bool) -> Option<Vec
         return Some(mark.prepend_to(&encode_error("ERROR", "BL001", &message)));
     }
     let error = encode_error("ERROR", "40001", REPLACEMENT_MESSAGE);
-    let is_inadmissible = || release::refuses_new_snapshots() && !admission::has_failed_transaction() && !has_cursors();
+    let is_inadmissible =
+        || release::refuses_new_snapshots() && !crate::postgres::has_failed_transaction() && !has_cursors();
     if !HAS_EXECUTED.get() && (is_refused || is_inadmissible()) {
         return Some(ErrorMark::RefusedUnexecuted.prepend_to(&error));
     }

@@ -5,8 +5,8 @@ use std::time::{Duration, Instant};
 
 use branchline_postgres_format::{Xid, is_before_wrapping};
 
-use super::read_global;
-use super::sys::{self, RunningTransactionsData};
+use crate::postgres::read_global;
+use crate::postgres::sys::{self, RunningTransactionsData};
 
 /// An old snapshot reports more transactions as running, and a new one takes two contended locks.
 const MAX_SNAPSHOT_AGE: Duration = Duration::from_millis(50);

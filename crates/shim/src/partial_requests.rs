@@ -3,9 +3,9 @@
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 
-use super::is_raised_by_shim;
-use super::outcome::{find_field, finish_batch, may_have_committed};
 use crate::admission::explain_read_only;
+use crate::errors::{find_field, is_raised_by_shim};
+use crate::outcome::{finish_batch, may_have_committed};
 
 static WAS_FORCED_READ_ONLY: AtomicBool = AtomicBool::new(false);
 

@@ -1,4 +1,4 @@
-//! Checks the rule in the crate's documentation.
+//! The top-level modules of these crates import each other without a cycle.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
@@ -24,12 +24,13 @@ fn list_imports(source: &str) -> BTreeSet<String> {
     paths.map(|path| path.trim_start().chars().take_while(is_name_part).collect()).collect()
 }
 
-#[test]
-fn modules_have_no_import_cycle() {
-    let mut imports: BTreeMap<_, _> = list_directory(&Path::new(env!("CARGO_MANIFEST_DIR")).join("src"))
-        .map(|path| (path.file_stem().unwrap().to_string_lossy().into_owned(), list_imports(&read_module(&path))))
-        .collect();
-    assert!(imports["restore"].contains("controller"));
+/// `known_import` is a module and one that it imports, which shows that the sources were parsed.
+fn assert_no_import_cycle(crate_name: &str, known_import: [&str; 2]) {
+    let mut imports: BTreeMap<_, _> =
+        list_directory(&Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("../{crate_name}/src")))
+            .map(|path| (path.file_stem().unwrap().to_string_lossy().into_owned(), list_imports(&read_module(&path))))
+            .collect();
+    assert!(imports[known_import[0]].contains(known_import[1]));
     // A member of a cycle imports another member, and is imported by one.
     for _ in 0..imports.len() {
         let previous = imports.clone();
@@ -39,4 +40,14 @@ fn modules_have_no_import_cycle() {
         });
     }
     assert!(imports.is_empty(), "move the shared item to a lower module; these imports form a cycle: {imports:?}");
+}
+
+#[test]
+fn controller_has_no_import_cycle() {
+    assert_no_import_cycle("controller", ["restore", "controller"]);
+}
+
+#[test]
+fn shim_has_no_import_cycle() {
+    assert_no_import_cycle("shim", ["hooks", "commit"]);
 }

@@ -9,8 +9,8 @@ use std::sync::LazyLock;
 use std::sync::atomic::AtomicPtr;
 use std::sync::atomic::Ordering::Relaxed;
 
+use super::borrow_text;
 use super::sys::{self, HASHCTL, HTAB, MemoryContextCallback, MemoryContextData};
-use crate::postgres::borrow_text;
 
 /// A marker stays behind this many contexts, so that the markers of absent tables do not keep passing each other.
 const MAX_SEARCHED_CONTEXTS: usize = 2;

@@ -3,6 +3,8 @@
 //! `nextval` and a change of a foreign table show as `ROW EXCLUSIVE` locks, which the session cannot release before the
 //! transaction ends. A notification gets its XID only after the pre-commit callbacks.
 
+#![allow(unsafe_code)]
+
 use std::mem::ManuallyDrop;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
@@ -10,9 +12,10 @@ use std::sync::atomic::Ordering::Relaxed;
 use branchline_compute_shared::Backend;
 use branchline_types::Lsn;
 
-use crate::admission::is_read_only_endpoint;
-use crate::postgres::{CurrentProcess, read_global};
-use crate::session_state::{list_write_locks, sys};
+use crate::backend::CurrentProcess;
+use crate::postgres::locks::list_write_locks;
+use crate::postgres::{read_global, sys};
+use crate::route::is_read_only_endpoint;
 
 static WAS_WRITABLE: AtomicBool = AtomicBool::new(false);
 static HAS_RECORDED_WRITE: AtomicBool = AtomicBool::new(false);

@@ -1,0 +1,73 @@
+//! The calling process as the storage layer sees it: its WAL position, its flushes and its transactions.
+
+#![allow(unsafe_code)]
+
+mod running;
+
+use std::ptr;
+
+use branchline_compute_shared::Backend;
+use branchline_postgres_format::Xid;
+use branchline_types::Lsn;
+
+use crate::errors::raise_storage_error;
+use crate::postgres::{insert_noop_record, is_in_recovery, read_global, sys};
+use crate::server::get_server;
+
+/// Wakes the WAL writer if `wal_writer_flush_after` bytes are waiting. A bulk write would otherwise fill the WAL buffers
+/// between the writer's rounds, and then capture and write its own WAL one page at a time.
+pub fn request_background_flush() {
+    if !is_in_recovery() {
+        // SAFETY: the position is the end of a record.
+        unsafe { sys::XLogSetAsyncXactLSN(CurrentProcess.get_wal_position().0) };
+    }
+}
+
+/// Like `insert_noop_record`, but returns once the record is committed.
+pub fn log_noop_record(main_data: &[u8]) {
+    CurrentProcess.flush_wal(insert_noop_record(main_data));
+}
+
+/// Returns once the quorum has the WAL up to `lsn`, which PostgreSQL has written. No signal interrupts it.
+pub fn wait_for_commit(lsn: Lsn) {
+    if let Err(error) = get_server().wait_for_commit(lsn) {
+        raise_storage_error(sys::PANIC, &error);
+    }
+}
+
+pub struct CurrentProcess;
+
+impl Backend for CurrentProcess {
+    fn get_wal_position(&self) -> Lsn {
+        if is_in_recovery() {
+            // SAFETY: the timeline is optional.
+            return Lsn(unsafe { sys::GetCurrentReplayRecPtr(ptr::null_mut()) });
+        }
+        // SAFETY: shared memory exists.
+        let next_record_lsn = Lsn(unsafe { sys::GetXLogInsertRecPtr() });
+        // The position after a page header is not the end of a record, and cannot be flushed.
+        get_server().get_segment_size().get_boundary_before(next_record_lsn)
+    }
+
+    fn flush_wal(&self, lsn: Lsn) {
+        // SAFETY: a process that accesses a relation holds no WAL lock.
+        unsafe { sys::XLogFlush(lsn.0) };
+        // This waits only if commits are pipelined, or if the flush somehow bypassed the shim.
+        if !is_in_recovery() {
+            wait_for_commit(lsn);
+        }
+    }
+
+    fn is_xid_running(&self, xid: Xid) -> bool {
+        // A standby's pages are redo output already.
+        !is_in_recovery() && running::is_xid_running(xid)
+    }
+
+    fn serves_read_only_endpoint(&self) -> bool {
+        crate::route::is_read_only_endpoint()
+    }
+
+    fn is_cancelled(&self) -> bool {
+        read_global!(QueryCancelPending) != 0 || read_global!(ProcDiePending) != 0
+    }
+}

@@ -1,0 +1,61 @@
+//! Observes the commands of WAL senders, and keeps a read-only endpoint's away from persistent slots.
+
+#![allow(unsafe_code)]
+
+use std::ffi::{CStr, c_int};
+
+use crate::errors::{READ_ONLY_SQL_TRANSACTION, SLOT_REFUSAL, raise_error};
+use crate::postgres::{read_global, sys};
+use crate::route::is_read_only_endpoint;
+
+fn is_read_only_wal_sender() -> bool {
+    read_global!(MyBackendType) == sys::B_WAL_SENDER && is_read_only_endpoint()
+}
+
+/// Replication commands pass no hook, but log a message at their start, and between acquiring a slot and using it. The
+/// first transaction is the login's.
+pub fn enable_slot_messages(event: sys::XactEvent) {
+    if event == sys::XACT_EVENT_PRE_COMMIT && read_global!(MyBackendType) == sys::B_WAL_SENDER {
+        // SAFETY: both settings exist, and the function copies the values.
+        unsafe {
+            let set_value = |name: &CStr, value: &CStr| {
+                sys::SetConfigOption(name.as_ptr(), value.as_ptr(), sys::PGC_SUSET, sys::PGC_S_OVERRIDE)
+            };
+            set_value(c"log_replication_commands", c"on");
+            if sys::log_min_messages > sys::ERROR {
+                set_value(c"log_min_messages", c"log");
+            }
+        }
+    }
+}
+
+/// # Safety
+/// `report` is PostgreSQL's current report.
+pub unsafe fn observe_log_message(report: *mut sys::ErrorData) {
+    // SAFETY: PostgreSQL passes its current report, and can handle an error that is raised meanwhile.
+    unsafe {
+        if sys::ErrorData::elevel.read_value(report) == sys::LOG && !read_global!(proc_exit_inprogress) {
+            refuse_acquired_slot(sys::ERROR);
+            crate::slots::observe_replication_command();
+        }
+    }
+}
+
+/// Runs before a WAL sender handles input, which could advance its slot. A superuser can turn the log messages off.
+pub fn check_acquired_slot() {
+    refuse_acquired_slot(sys::FATAL);
+}
+
+fn refuse_acquired_slot(level: c_int) {
+    let slot = read_global!(MyReplicationSlot);
+    if !is_read_only_wal_sender() || slot.is_null() {
+        return;
+    }
+    // SAFETY: this process owns the slot.
+    let persistency = unsafe {
+        sys::ReplicationSlotPersistentData::persistency.read_value(slot.byte_add(sys::SLOT_DATA_OFFSET).cast())
+    };
+    if persistency == sys::RS_PERSISTENT {
+        raise_error(level, READ_ONLY_SQL_TRANSACTION, SLOT_REFUSAL.to_owned());
+    }
+}
