@@ -593,7 +593,8 @@ def check_lost_layer_fails_no_read_of_an_unchanged_table(context):
     uri, bucket = cluster.create_database("shop"), Bucket(cluster)
     run_query(uri, "CREATE EXTENSION pg_buffercache", CREATE_PLAIN_ORDERS)
     create_table_in_own_layer(cluster, uri, "invoices")
-    run_query(uri, "CREATE TABLE items (id int)", "CREATE TABLE events (note text)")
+    # Without the VACUUM, the next session prunes a page of pg_class, and the layer has that change too.
+    run_query(uri, "CREATE TABLE items (id int)", "CREATE TABLE events (note text)", "VACUUM pg_class")
     cluster.require_command("gc", "shop")
     earlier_layers = bucket.list_layers()
     run_query(uri, "INSERT INTO orders VALUES (1)", "INSERT INTO items VALUES (1)")
@@ -642,3 +643,26 @@ def check_old_lost_layer_stops_no_ingest_after_few_large_transactions(context):
     results = []
     wait_until(lambda: results.append(read_cold_checksum(uri, "invoices")) or results[-1] == expected, 60)
     assert_equal(f"failed reads of a table without a page in the {len(lost_keys)} lost layers", results[:-1][:1], [])
+
+
+@define_case(timeout_seconds=150)
+def check_first_state_is_restored_from_earlier_object_versions(context):
+    """The bucket keeps versions. Trigger: the first state, which has no WAL, loses its layers and gets a corrupt run
+    directory. Control: they are intact.
+    """
+    cluster = context.start_cluster("--page-servers", 1, *FAST_STORAGE_FLAGS, settings={"page_server.disk_cache_mb": 0})
+    bucket = Bucket(cluster)
+    versioning = b"<VersioningConfiguration><Status>Enabled</Status></VersioningConfiguration>"
+    bucket.send_request("PUT", parameters={"versioning": ""}, body=versioning)
+    uri = cluster.create_database("shop", "--shards", 1)
+    layer_keys, directory_keys = bucket.list_layers(), list_run_directories(bucket)
+    require_condition(layer_keys and directory_keys, "the first state has no objects")
+    expected = run_query(uri, "CREATE EXTENSION pg_buffercache", CHECKSUM_QUERY.format("pg_description"))
+    cluster.kill_node("page-server-1")
+    if context.should_inject_fault:
+        for key in layer_keys:
+            bucket.send_request("DELETE", key)
+        for key in directory_keys & list_run_directories(bucket):
+            bucket.corrupt_object(key)
+    cluster.start_node("page-server-1")
+    assert_equal("checksum of pg_description", wait_for_checksum(uri, "pg_description", 60), expected)

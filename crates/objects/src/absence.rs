@@ -1,11 +1,15 @@
 //! Distinguishes a lost object from a store, or a proxy in front of it, that answers 404 by mistake.
 
 use branchline_types::Error;
-use futures::{TryStreamExt, future};
+use futures::stream::BoxStream;
+use futures::{FutureExt, StreamExt, TryStreamExt, future};
 use object_store::path::Path;
-use object_store::{ObjectStore, ObjectStoreExt, Result};
+use object_store::{ObjectMeta, ObjectStore, ObjectStoreExt, Result};
 
 use crate::probe::is_probe_path;
+
+const MAX_LISTED_NAMES: usize = 500;
+const MAX_WITNESS_READS: usize = 8;
 
 /// Returns the error for a read of `path` that was answered with "not found", although a record names the object.
 ///
@@ -20,26 +24,33 @@ pub async fn classify_not_found(objects: &dyn ObjectStore, path: &Path) -> Error
     Error::unavailable(format!("the object store did not find {path}, but {cause}"))
 }
 
+/// Returns the first names of a listing.
+async fn list_witnesses(listing: BoxStream<'static, Result<ObjectMeta>>) -> Result<Vec<Path>> {
+    // Nodes write their probes also to a store that has lost its volume.
+    let paths = listing.map_ok(|object| object.location).try_filter(|path| future::ready(!is_probe_path(path)));
+    paths.take(MAX_LISTED_NAMES).try_collect().await
+}
+
 async fn is_absence_confirmed(objects: &dyn ObjectStore, path: &Path) -> Result<bool> {
     let mut prefix = path.parent();
-    let mut other_path = None;
-    let is_listed = objects.list(prefix.as_ref()).try_any(|object| {
-        let is_match = object.location == *path;
-        other_path = Some(object.location);
-        future::ready(is_match)
-    });
-    if is_listed.await? {
+    // A directory can have millions of objects, so the listing starts just before `path`.
+    let mut offset = path.to_string();
+    offset.pop();
+    let mut witnesses = list_witnesses(objects.list_with_offset(prefix.as_ref(), &offset.into())).await?;
+    // A store that shows no object at all has lost its volume or its bucket, which can return.
+    loop {
+        witnesses.extend(list_witnesses(objects.list(prefix.as_ref())).await?);
+        match &prefix {
+            Some(directory) if witnesses.is_empty() => prefix = directory.parent(),
+            _ => break,
+        }
+    }
+    if witnesses.is_empty() || witnesses.contains(path) {
         return Ok(false);
     }
-    // A store that shows no object at all has lost its volume or its bucket, which can return.
-    while other_path.is_none() && prefix.is_some() {
-        prefix = prefix.and_then(|prefix| prefix.parent());
-        let paths = objects.list(prefix.as_ref()).map_ok(|object| object.location);
-        // Nodes write their probes also to a store that has lost its volume.
-        other_path = paths.try_filter(|path| future::ready(!is_probe_path(path))).try_next().await?;
-    }
-    let Some(other_path) = other_path else { return Ok(false) };
-    objects.head(&other_path).await?;
+    // Cleanup may have deleted some of them since the listing.
+    let sample = witnesses.iter().step_by(witnesses.len().div_ceil(MAX_WITNESS_READS));
+    future::select_ok(Vec::from_iter(sample.map(|witness| objects.head(witness).boxed()))).await?;
     match objects.head(path).await {
         Err(object_store::Error::NotFound { .. }) => Ok(true),
         result => result.map(|_| false),

@@ -35,6 +35,7 @@ mod probe;
 mod tests;
 mod transport;
 mod verified;
+mod versions;
 
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -51,9 +52,11 @@ pub use probe::build_probe_path;
 use prometheus_client::registry::Registry;
 use serde::{Deserialize, Serialize};
 pub use verified::{SuccessTimes, UploadCheck};
+pub use versions::read_object_version;
 
 use crate::credentials::{Environment, add_credentials, read_process_variable};
 use crate::transport::InstrumentedConnector;
+use crate::versions::VersionedStore;
 
 /// A large transfer on a slow link must be able to finish. `hedging` has shorter timeouts for most requests.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(120);
@@ -114,7 +117,13 @@ fn open_in_environment(config: &ObjectStoreConfig, metrics: &mut Registry, envir
     let connector = InstrumentedConnector::new(config.added_latency, metrics);
     let open_endpoint = |endpoint: &String| -> Result<Arc<dyn ObjectStore>> {
         let builder = configure_client(config, endpoint, environment)?.with_http_connector(connector.clone());
-        Ok(Arc::new(builder.build().map_err(Error::invalid_input)?))
+        Ok(Arc::new(VersionedStore {
+            store: builder.build().map_err(Error::invalid_input)?,
+            connector: connector.clone(),
+            client_options: build_client_options(config, endpoint)?,
+            bucket_url: format_bucket_url(config, endpoint),
+            region: config.region.clone(),
+        }))
     };
     if config.endpoints.is_empty() {
         return Err(Error::invalid_input("object_store.endpoints is empty"));
@@ -139,6 +148,11 @@ fn build_client_options(config: &ObjectStoreConfig, endpoint: &str) -> Result<Cl
     Ok(authorities.add_context(|| path.display())?.into_iter().fold(options, ClientOptions::with_root_certificate))
 }
 
+fn format_bucket_url(config: &ObjectStoreConfig, endpoint: &str) -> String {
+    let path = if config.virtual_hosted_style { "" } else { &config.bucket };
+    format!("{}/{path}", endpoint.trim_end_matches('/'))
+}
+
 /// Amazon requires the region outside us-east-1, and refuses it there.
 fn format_bucket_configuration(region: &str) -> String {
     if region == "us-east-1" {
@@ -157,8 +171,7 @@ pub async fn create_bucket(config: &ObjectStoreConfig) -> Result<()> {
         let store =
             configure_client(config, endpoint, &read_process_variable)?.build().map_err(Error::invalid_input)?;
         let credential = store.credentials().get_credential().await.map_err(Error::unavailable)?;
-        let path = if config.virtual_hosted_style { "" } else { &config.bucket };
-        let url = format!("{}/{path}", endpoint.trim_end_matches('/'));
+        let url = format_bucket_url(config, endpoint);
         let body = HttpRequestBody::from(format_bucket_configuration(&config.region));
         let mut request = http::Request::put(&url).body(body).map_err(Error::invalid_input)?;
         let authorizer = AwsAuthorizer::new(&credential, "s3", &config.region);

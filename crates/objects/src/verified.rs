@@ -31,7 +31,7 @@ impl fmt::Debug for dyn UploadCheck {
     }
 }
 
-fn convert_error(error: Error) -> object_store::Error {
+pub(crate) fn convert_error(error: Error) -> object_store::Error {
     object_store::Error::Generic { store: "S3", source: error.into() }
 }
 

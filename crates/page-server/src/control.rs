@@ -128,9 +128,11 @@ async fn flush_database(attachments: Arc<Attachments>, database: DatabaseId) -> 
 async fn clean_up_database(attachments: Arc<Attachments>, database: DatabaseId) -> Result<()> {
     flush_database(attachments.clone(), database).await?;
     let shards = attachments.get_shards(database);
-    try_join_all(shards.iter().map(|shard| shard.run_while_attached(shard.clean_history(CleanupEffort::Full)))).await?;
-    // Each shard must finish its scan, because it alone can report the damage that fails the others' scans.
-    join_all(shards.iter().map(|shard| shard.run_while_attached(shard.remove_orphans()))).await.into_iter().collect()
+    // Damage in one shard must not stop the others, and only its owner can report the damage that fails their scans.
+    let cleanups =
+        join_all(shards.iter().map(|shard| shard.run_while_attached(shard.clean_history(CleanupEffort::Full)))).await;
+    let scans = join_all(shards.iter().map(|shard| shard.run_while_attached(shard.remove_orphans()))).await;
+    cleanups.into_iter().chain(scans).collect()
 }
 
 async fn list_manifest_versions(attachments: Arc<Attachments>, call: ListManifestVersions) -> Result<Vec<Option<u64>>> {

@@ -15,8 +15,8 @@ use crate::Node;
 use crate::shard::AttachedShard;
 
 const CHECK_INTERVAL: Duration = Duration::from_secs(5);
-/// Orphans come only from crashes, moves and splits, and finding them lists the objects of all shards. The interval
-/// grows with the shard count, so a database's objects are listed four times an hour at any size.
+/// Orphans come only from crashes, moves and splits. A scan lists the shard's own objects, and a page or two for each
+/// other shard, so the interval grows with the shard count.
 const ORPHAN_SCAN_INTERVAL_PER_SHARD: Duration = Duration::from_secs(900);
 /// A scan reads the other shards' manifests, and fails if one of them is replaced at that moment.
 const MAX_ORPHAN_SCAN_ATTEMPTS: u32 = 10;

@@ -1,7 +1,7 @@
 //! Repairing damaged layers while the shard keeps ingesting and serving.
 //!
-//! The page store reports each damaged object that a read or a background job finds. The repair uploads the disk cache's
-//! copy, or else rebuilds the object's run from the log. Until then, only the reads that need the object fail. A
+//! The page store reports each damaged object that a read or a background job finds. The repair uploads an intact
+//! copy, or else rebuilds the object's keys from the log. Until then, only the reads that need the object fail. A
 //! `RepairRecord` keeps the WAL meanwhile, and makes the next owner continue.
 
 use std::collections::hash_map::Entry;
@@ -11,12 +11,13 @@ use std::time::Duration;
 use branchline_metadata::records::{ArchiveRecord, LogRecord, RepairRecord};
 use branchline_page_store::{Branch, Damage};
 use branchline_postgres_format::SegmentSize;
-use branchline_types::{BranchId, Error, ErrorKind, Lsn, Result, ResultExt};
+use branchline_types::{BranchId, Error, ErrorKind, Key, Lsn, Result, ResultExt};
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::ingest::Ingester;
+use crate::keys::is_page_key;
 use crate::shard::{AttachedShard, ShardRole};
 
 /// A branch's repair task ends after this time without a report. The next one reads all layers again.
@@ -135,7 +136,7 @@ impl AttachedShard {
     }
 
     async fn repair_run(&self, branch: &Branch, damage: &Damage) -> Result<()> {
-        if branch.restore_from_cache(damage).await? {
+        if branch.restore_from_copies(damage).await? {
             return Ok(());
         }
         let (id, start_lsn) = (branch.get_id(), damage.get_start_lsn());
@@ -148,8 +149,24 @@ impl AttachedShard {
                 "cannot rebuild the run from LSN {start_lsn}, because the WAL starts at {first_wal_lsn}"
             )));
         }
-        if let Some(rebuild) = branch.begin_rebuild(damage) {
-            let segment_size = SegmentSize::new(log.wal_segment_bytes)?;
+        let segment_size = SegmentSize::new(log.wal_segment_bytes)?;
+        match self.rebuild_keys(branch, damage, segment_size, |key| !is_page_key(key)).await {
+            // Ingest reads pages only for rare records, such as the copy of a database.
+            Err(error) if error.kind == ErrorKind::Refused => {
+                self.rebuild_keys(branch, damage, segment_size, |_| true).await
+            }
+            result => result,
+        }
+    }
+
+    async fn rebuild_keys(
+        &self,
+        branch: &Branch,
+        damage: &Damage,
+        segment_size: SegmentSize,
+        is_input_key: fn(&Key) -> bool,
+    ) -> Result<()> {
+        if let Some(rebuild) = branch.begin_rebuild_with_inputs(damage, is_input_key) {
             self.ingest_range(rebuild.get_branch(), damage.get_end_lsn(), segment_size).await?;
             if rebuild.finish_rebuild().await? {
                 return Ok(());

@@ -14,10 +14,14 @@ mod format {
     pub mod object_name;
     pub mod section;
 }
+#[path = "../src/key_range.rs"]
+mod key_range;
 #[path = "../src/retention.rs"]
 mod retention;
 
+use std::ops::Range;
 use std::path::PathBuf;
+use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use branchline_metadata::records::{DatabaseNameRecord, ManifestRecord};
@@ -30,14 +34,16 @@ use object_store::{ObjectStore, ObjectStoreExt};
 use serde::{Deserialize, Serialize};
 
 use crate::format::directory::{Directory, Layer, Partition};
-use crate::format::manifest::{Manifest, RunDescriptor};
+use crate::format::manifest::{Level, RunDescriptor, Snapshot, StoredManifest};
 use crate::format::object_name::{ObjectKind, ObjectName};
-use crate::format::section::{SectionAddress, append_record, decode_record, decode_section};
+use crate::format::section::{StoredRecord, append_record};
+use crate::key_range::KeyRange;
 
 const FAN_IN: u64 = 8;
 const MAX_TIER: u8 = 4;
 /// One each minute for 30 days.
 const FLUSH_COUNT: u64 = 30 * 24 * 60;
+const RUN_BYTES: u32 = 1 << 30;
 const MAX_CONCURRENT_SHARDS: usize = 16;
 
 #[derive(Parser)]
@@ -62,25 +68,29 @@ struct ClusterConfig {
     object_store: ObjectStoreConfig,
 }
 
-/// Returns the tier and size of one shard's runs, oldest first, at a moment when every tier is about to be merged.
-fn plan_runs(base_bytes: u64, history_bytes: u64) -> Vec<(u8, u64)> {
-    let mut runs = vec![(MAX_TIER, base_bytes)];
+/// Returns the tier and size of one shard's levels, oldest first, at a moment when every tier is about to be merged.
+fn plan_levels(base_bytes: u64, history_bytes: u64) -> Vec<(u8, u64)> {
+    let mut levels = vec![(MAX_TIER, base_bytes)];
     for tier in (0..=MAX_TIER).rev() {
         let flush_count = FAN_IN.pow(tier.into());
         let run_count = if tier == MAX_TIER { FLUSH_COUNT / flush_count } else { FAN_IN - 1 };
-        runs.extend((0..run_count).map(|_| (tier, history_bytes / FLUSH_COUNT * flush_count)));
+        levels.extend((0..run_count).map(|_| (tier, history_bytes / FLUSH_COUNT * flush_count)));
     }
-    runs
+    levels
 }
 
-fn build_directory(template: ObjectName, first_lsn: Lsn, layer_count: u32, layer_bytes: u32) -> Directory {
+fn build_key(block: u32) -> Key {
+    Key { kind: KeyKind::RELATION_PAGE, tablespace: 1, database: 1, relation: 1, fork: 0, block }
+}
+
+fn build_directory(template: ObjectName, first_lsn: Lsn, layer_numbers: Range<u32>, layer_bytes: u32) -> Directory {
     let mut directory = Directory::default();
-    for layer_index in 0..layer_count {
+    for (layer_index, layer_number) in (0..).zip(layer_numbers) {
         let name = ObjectName { id: rand::random(), kind: ObjectKind::Layer, ..template };
         let byte_count = layer_bytes + rand::random_range(0..8192);
         directory.layers.push(Layer { name, byte_count, superseded_bytes: rand::random_range(0..byte_count) });
-        let block = layer_index * 8192 + rand::random_range(0..4096);
-        let first_key = Key { kind: KeyKind::RELATION_PAGE, tablespace: 1, database: 1, relation: 1, fork: 0, block };
+        let block = layer_number * 8192 + rand::random_range(0..4096);
+        let first_key = build_key(block);
         let last_key = Key { block: block + 4095, ..first_key };
         let index_range = layer_bytes - 8192..byte_count;
         directory.partitions.push(Partition { first_key, first_lsn, last_key, layer_index, offset: 0, index_range });
@@ -108,33 +118,53 @@ async fn extend_manifest(
     metadata: &Metadata,
     objects: &dyn ObjectStore,
     record: &Versioned<ManifestRecord>,
-    runs: &[(u8, u64)],
+    levels: &[(u8, u64)],
     layer_bytes: u32,
 ) -> Result<[usize; 4]> {
     let branch = record.branch;
     let name = ObjectName::parse_path(&record.object).context("not a manifest's path")?;
     let bytes = objects.get(&name.get_path(branch)).await?.bytes().await?;
-    let mut manifest: Manifest =
-        decode_record(&decode_section(SectionAddress { object_id: name.id, offset: 0 }, &bytes)?)?;
-    manifest.runs[0].start_lsn = Lsn(runs.len() as u64);
+    let stored = StoredManifest::decode_object(name.id, &bytes)?;
+    anyhow::ensure!(stored.snapshot.is_none(), "the database is already large");
+    let mut manifest = stored.add_snapshot(None);
+    let first_lsn = Lsn(levels.len() as u64);
+    manifest.levels[0].start_lsn = first_lsn;
+    manifest.runs.iter_mut().for_each(|run| run.start_lsn = run.start_lsn.max(first_lsn));
     let mut layer_total = 0;
     let mut directory_bytes = 0;
-    for (index, &(tier, byte_count)) in runs.iter().enumerate() {
+    for (index, &(tier, byte_count)) in levels.iter().enumerate() {
         let start_lsn = Lsn(index as u64);
         let end_lsn = Lsn(index as u64 + 1);
         let layer_count = byte_count.div_ceil(layer_bytes.into()) as u32;
-        let directory = ObjectName { id: rand::random(), kind: ObjectKind::Directory, ..name };
-        let contents = build_directory(name, end_lsn, layer_count, layer_bytes);
-        directory_bytes += write_record(objects, branch, &[directory], &contents).await?;
+        let run_layer_count = RUN_BYTES / layer_bytes;
+        let first_numbers = (0..layer_count).step_by(run_layer_count as usize);
+        let ranges = KeyRange::ALL.split_range(first_numbers.clone().skip(1).map(|number| build_key(number * 8192)));
+        for (number, keys) in first_numbers.zip(ranges) {
+            let directory = ObjectName { id: rand::random(), kind: ObjectKind::Directory, ..name };
+            let contents =
+                build_directory(name, end_lsn, number..layer_count.min(number + run_layer_count), layer_bytes);
+            directory_bytes += write_record(objects, branch, &[directory], &contents).await?;
+            let byte_count = contents.layers.len() as u64 * u64::from(layer_bytes);
+            manifest.runs.push(RunDescriptor {
+                directory,
+                keys,
+                start_lsn,
+                end_lsn,
+                cleaned_lsn: Lsn::ZERO,
+                byte_count,
+                superseded_bytes: byte_count / 4,
+                cleaned_pin_count: None,
+            });
+        }
         layer_total += layer_count as usize;
-        let superseded_bytes = byte_count / 4;
-        let cleaned_pin_count = None;
-        let run =
-            RunDescriptor { directory, start_lsn, end_lsn, tier, byte_count, superseded_bytes, cleaned_pin_count };
-        manifest.runs.insert(index, run);
+        manifest.levels.insert(index, Level { start_lsn, end_lsn, tier, unmerged_ranges: Vec::new() });
     }
+    let snapshot_name = ObjectName { id: rand::random(), kind: ObjectKind::Snapshot, ..name };
+    let snapshot = Snapshot { name: snapshot_name, runs: manifest.runs.clone() };
+    let mut manifest_bytes = write_record(objects, branch, &snapshot_name.list_copies(), &snapshot).await?;
+    manifest.snapshot = Some(Arc::new(snapshot));
     let name = ObjectName { id: rand::random(), ..name };
-    let manifest_bytes = write_record(objects, branch, &name.list_manifest_objects(), &manifest).await?;
+    manifest_bytes += write_record(objects, branch, &name.list_copies(), &manifest.subtract_snapshot()).await?;
     let new_record = ManifestRecord { object: name.get_path(branch).into(), ..record.value.clone() };
     let transaction = Transaction::new().require_unchanged(record).put_record(&new_record);
     metadata.commit_transaction(transaction).await?.context("a page server published a manifest meanwhile")?;
@@ -153,14 +183,14 @@ async fn main() -> Result<()> {
     anyhow::ensure!(records.iter().all(|record| record.branch == records[0].branch), "the database has branches");
     let [base_bytes, history_bytes] =
         [arguments.base_tb, arguments.history_tb].map(|terabytes| terabytes * 10u64.pow(12) / shard_count as u64);
-    let runs = plan_runs(base_bytes, history_bytes);
-    let extend_shard = |record| extend_manifest(&metadata, &*objects, record, &runs, arguments.layer_mb << 20);
+    let levels = plan_levels(base_bytes, history_bytes);
+    let extend_shard = |record| extend_manifest(&metadata, &*objects, record, &levels, arguments.layer_mb << 20);
     let sizes: Vec<_> = stream::iter(&records).map(extend_shard).buffered(MAX_CONCURRENT_SHARDS).try_collect().await?;
     let [layer_count, directory_bytes, manifest_bytes, record_bytes] = sizes[0];
     println!(
-        "{shard_count} shards, each with {} more runs and {layer_count} layers: directories {directory_bytes} bytes, \
-        manifest {manifest_bytes} bytes, record in etcd {record_bytes} bytes",
-        runs.len()
+        "{shard_count} shards, each with {} more levels and {layer_count} layers: directories {directory_bytes} bytes, \
+        manifest and snapshot {manifest_bytes} bytes, record in etcd {record_bytes} bytes",
+        levels.len()
     );
     Ok(())
 }

@@ -52,11 +52,6 @@ impl WriteBatch {
         self.bytes.len() + size_of_val(&*self.entries) + size_of_val(&*self.deletions)
     }
 
-    /// Returns the key of each change, without those of range deletions.
-    pub fn iterate_keys(&self) -> impl Iterator<Item = &Key> {
-        self.iterate_changes().map(|(key, _)| key)
-    }
-
     pub fn is_empty(&self) -> bool {
         self.entries.is_empty() && self.deletions.is_empty()
     }

@@ -5,7 +5,6 @@ use std::sync::atomic::Ordering;
 
 use branchline_types::{BranchId, Lsn, Result};
 
-use crate::maintenance::MAX_TIER;
 use crate::state::BranchState;
 
 /// One branch in one shard. Clones share its state.
@@ -24,6 +23,8 @@ pub struct BranchStatistics {
     pub stored_bytes: u64,
     pub memory_bytes: u64,
     pub run_count: usize,
+    /// A read passes one run of each level that is merged.
+    pub level_count: usize,
     /// The runs that a merge is reading or waiting to read.
     pub merging_run_count: usize,
     pub horizon: Lsn,
@@ -76,7 +77,6 @@ impl Branch {
         None
     }
 
-    /// Unlike `get_statistics`, it takes no lock.
     pub fn get_horizon(&self) -> Lsn {
         self.state.view.load().retention.horizon
     }
@@ -87,7 +87,8 @@ impl Branch {
             stored_bytes: view.get_stored_bytes(),
             memory_bytes: view.get_memory_bytes() as u64,
             run_count: view.runs.len(),
-            merging_run_count: self.state.ledger.lock().count_merging_runs(&view, MAX_TIER),
+            merging_run_count: view.iterate_merging_levels().map(|level| view.runs.get_level_runs(level).len()).sum(),
+            level_count: view.levels.len(),
             horizon: view.retention.horizon,
         }
     }

@@ -15,7 +15,7 @@ use tokio::task::JoinSet;
 use crate::maintenance::{MAX_TIER, NewObjects};
 use crate::retention::Retention;
 use crate::rewrite::{JobKind, RunPlan, RunWriter, merge_runs, run_job};
-use crate::run::Run;
+use crate::run::{Run, sum_run_bytes};
 use crate::{Branch, ValueKind, WriteBatch};
 
 /// Each input of a merge has a few megabytes of read-ahead.
@@ -53,7 +53,7 @@ impl Branch {
         let start_lsn = self.get_last_lsn();
         // A root's first state is already a base, and compaction leaves it alone.
         let tier = if start_lsn == Lsn::ZERO { MAX_TIER } else { 0 };
-        let plan = RunPlan { start_lsn, end_lsn: lsn, tier, input_bytes: 0, cleaned_pin_count: None };
+        let plan = RunPlan::new(start_lsn, lsn, tier, 0);
         let objects = NewObjects::new(&self.state);
         let (runs, remainder, unfinished_writer_count) = Default::default();
         BulkLoad { state: Arc::new(LoadState { objects, plan, runs, remainder, unfinished_writer_count }) }
@@ -85,10 +85,10 @@ impl LoadState {
         runs.sort_by_key(get_first_key);
         while runs.len() > 1 {
             let groups: Vec<_> = runs.chunks(MAX_MERGE_INPUTS).map(<[_]>::to_vec).collect();
-            let tier = self.plan.tier;
             let merge_group = |group: Vec<_>| {
+                let plan = RunPlan { input_bytes: sum_run_bytes(&group), ..self.plan };
                 run_job(JobKind::Foreground, &self.objects, move |job| {
-                    merge_runs(job, &group, tier, &Retention::default())
+                    merge_runs(job, &group, plan, &Retention::default())
                 })
             };
             runs = stream::iter(groups).map(merge_group).buffered(MAX_CONCURRENT_MERGES).boxed().try_collect().await?;
@@ -129,7 +129,7 @@ impl BulkLoad {
             state.write_run(remainder).await?;
         }
         let run = state.merge_all_runs().await?;
-        let objects = run.list_objects(branch.get_storage()).await?;
+        let objects = run.list_cached_objects();
         branch.flush_memory_layers().await?;
         {
             let _writer = branch.writer_lock.lock();
@@ -139,7 +139,7 @@ impl BulkLoad {
                     return Err(Error::refused(format!("LSN went from {start_lsn} to {last_lsn} during a bulk load")));
                 }
                 ledger.adopt_objects(&objects);
-                view.runs.push(run);
+                view.push_run(run, state.plan.tier);
                 view.active_layer = branch.create_memory_layer(end_lsn);
                 view.manifest_number += 1;
                 Ok(())

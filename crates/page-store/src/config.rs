@@ -65,8 +65,14 @@ pub struct Tuning {
     pub block_bytes: usize,
     /// Replay cost of a key's deltas at which an image is stored. A larger value uses its own length instead.
     pub image_threshold_bytes: usize,
-    /// Number of runs of one tier that are compacted into one run of the next.
+    /// Number of levels of one tier that are compacted into one level of the next.
     pub fan_in: usize,
+    /// Size of the layers that one job of a merge replaces.
+    pub job_bytes: usize,
+    /// Parallel jobs of short merges, and of long merges. `None` is one for every four cores.
+    pub job_count: Option<usize>,
+    /// A manifest may differ from its snapshot by this many runs, or by twice the square root of the run count.
+    pub manifest_change_count: usize,
 }
 
 impl Default for Tuning {
@@ -78,6 +84,9 @@ impl Default for Tuning {
             block_bytes: PAGE_SIZE,
             image_threshold_bytes: PAGE_SIZE,
             fan_in: 8,
+            job_bytes: 1 << 30,
+            job_count: None,
+            manifest_change_count: 128,
         }
     }
 }

@@ -5,12 +5,20 @@ use std::collections::BTreeMap;
 use branchline_types::{Key, Lsn};
 use serde::{Deserialize, Serialize};
 
+use crate::key_range::KeyRange;
+
 /// Hides the changes before `lsn` of the keys in `first..=last`. Changes at `lsn` itself stay visible.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct RangeDeletion {
     pub first: Key,
     pub last: Key,
     pub lsn: Lsn,
+}
+
+impl RangeDeletion {
+    pub fn get_keys(&self) -> KeyRange {
+        KeyRange { first: self.first, last: self.last }
+    }
 }
 
 /// The position between two keys: before the key, or after it if the flag is set.

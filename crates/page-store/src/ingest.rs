@@ -4,11 +4,11 @@ use std::sync::Arc;
 
 use branchline_types::{Key, Lsn, Result};
 
-use crate::format::history::Change;
+use crate::format::history::{Change, ChangeKind, HistoryBuffer};
 use crate::read::{Access, ReadClass};
 use crate::state::BranchState;
 use crate::view::View;
-use crate::{Branch, CachedRead, WriteBatch};
+use crate::{Branch, CachedRead, ValueKind, WriteBatch};
 
 /// Ingest waits while this many of the branch's memory layers wait for their flush.
 const MAX_FROZEN_LAYERS: usize = 4;
@@ -43,7 +43,8 @@ impl Branch {
         batch.get_deletions().iter().for_each(|&deletion| writer.insert_deletion(deletion));
         let mut image = Vec::new();
         let mut byte_count = 0;
-        for (key, mut change) in batch.iterate_changes() {
+        let is_stored = |key| state.rebuild_scope.as_ref().is_none_or(|scope| scope.contains_key(key));
+        for (key, mut change) in batch.iterate_changes().filter(|(key, _)| is_stored(key)) {
             byte_count += change.bytes.len() as u64;
             if !writer.try_insert_change(key, change) {
                 if build_image(state, key, change, &mut image) {
@@ -65,6 +66,29 @@ impl Branch {
             state.state_changed.notify_waiters();
         }
         Ok(())
+    }
+
+    /// Appends the value that `key` has after `batch`, so that later reads of it need no earlier run. `lsn` is at or after
+    /// the batch's changes. Returns the value's length, or `None` if it cannot be computed from cached data.
+    pub fn append_copy(&self, batch: &mut WriteBatch, key: Key, lsn: Lsn) -> Option<usize> {
+        let mut value = Vec::new();
+        let read = self.state.read_cached_value(&key, self.get_last_lsn(), Access::Client, &mut value).ok()?;
+        let has_range_deletion = batch.get_deletions().iter().any(|deletion| deletion.get_keys().contains_key(&key));
+        if read == CachedRead::NotCached || has_range_deletion {
+            return None;
+        }
+        let mut history = HistoryBuffer::default();
+        let mut is_absent = read == CachedRead::Absent;
+        for (_, change) in batch.iterate_changes().filter(|(changed_key, _)| **changed_key == key) {
+            history.push_change(change);
+            is_absent = change.kind == ChangeKind::Deletion;
+        }
+        history.get_history().apply_changes(&*self.state.shard.materializer, &key, &mut value).ok()?;
+        match is_absent {
+            true => batch.delete_key(key, lsn),
+            false => batch.put_value(key, lsn, ValueKind::Image, &value),
+        }
+        Some(value.len())
     }
 
     /// Returns once every change that was written before the call is in a published manifest.

@@ -1,12 +1,14 @@
 //! Filling the disk cache in bulk. On demand, a new owner would load its layers at one chunk per round trip.
 
 use std::collections::{HashMap, HashSet};
+use std::sync::Arc;
 
 use branchline_types::{BranchId, Error, Result};
 use futures::{StreamExt, TryStreamExt, stream};
 
-use crate::format::manifest::Manifest;
-use crate::run::Run;
+use crate::format::manifest::Snapshot;
+use crate::run::visit_runs;
+use crate::run_set::RunSet;
 use crate::storage::{CHUNK_BYTES, Extent, StoredObject};
 use crate::{ManifestPointer, PageStore};
 
@@ -14,12 +16,20 @@ const REQUEST_BYTES: u32 = 64 * CHUNK_BYTES;
 /// For all preloads of a node, which leaves bandwidth for the reads that clients wait for.
 pub(crate) const MAX_CONCURRENT_PRELOADS: usize = 16;
 
+/// What was read for a branch's previous manifest, and is not read again for the next.
+#[derive(Default)]
+struct KnownRuns {
+    snapshot: Option<Arc<Snapshot>>,
+    runs: RunSet,
+}
+
 /// The layers that [`PageStore::mirror_layers`] has handled for one branch of another node's shard.
 #[derive(Default)]
 pub struct LayerMirror {
     /// The last manifest that was mirrored completely, and the size of its selected runs.
     manifest: Option<(ManifestPointer, u64)>,
     downloaded_layers: HashMap<u128, StoredObject>,
+    known_runs: KnownRuns,
 }
 
 impl LayerMirror {
@@ -41,37 +51,38 @@ impl PageStore {
         self.node.storage.get_disk_cache_bytes()
     }
 
-    /// Returns the newest layers of a manifest that fit in `max_bytes`, and their size.
+    /// Returns the index copies of a manifest and then its newest layers, as far as they fit in `max_bytes`, and their size.
     async fn select_layers(
         &self,
+        known: &mut KnownRuns,
         branch: BranchId,
         pointer: &ManifestPointer,
         max_bytes: u64,
     ) -> Result<(Vec<StoredObject>, u64)> {
         let storage = &self.node.storage;
-        let manifest: Manifest = storage.read_record(branch, pointer.parse_object_name()?).await?;
-        let mut runs = Vec::new();
-        let mut byte_count = 0;
-        for descriptor in manifest.runs.into_iter().rev() {
-            if byte_count >= max_bytes {
+        let manifest = storage.read_manifest(branch, pointer, known.snapshot.clone()).await?;
+        *known = KnownRuns { snapshot: manifest.snapshot, runs: RunSet::open_runs(branch, manifest.runs, &known.runs) };
+        let runs = if max_bytes == 0 { &[] } else { &*known.runs };
+        visit_runs(runs, |run| run.load_directory(storage)).await?;
+        let copies = runs.iter().rev().flat_map(|run| run.iterate_index_copies()).map(StoredObject::from);
+        let (mut layers, mut byte_count, mut names) = (Vec::new(), 0, HashSet::new());
+        for object in copies
+            .chain(runs.iter().rev().flat_map(|run| run.list_cached_objects()))
+            .filter(|object| names.insert(object.name))
+        {
+            if byte_count + u64::from(object.cacheable_bytes) > max_bytes {
                 break;
             }
-            byte_count += descriptor.byte_count;
-            runs.push(Run::new(branch, descriptor, None));
-        }
-        let objects = futures::future::try_join_all(runs.iter().map(|run| run.list_objects(storage))).await?;
-        let mut layers = objects.concat();
-        let mut byte_count: u64 = layers.iter().map(|layer| u64::from(layer.cacheable_bytes)).sum();
-        while let Some(layer) = layers.pop_if(|_| byte_count > max_bytes) {
-            byte_count -= u64::from(layer.cacheable_bytes);
+            byte_count += u64::from(object.cacheable_bytes);
+            layers.push(object);
         }
         Ok((layers, byte_count))
     }
 
-    /// Copies the newest layers of a manifest that fit in `max_bytes` to the disk cache, and returns their size. It needs
-    /// no open shard. It fails if the manifest's owner deletes an object meanwhile.
+    /// Copies the indexes and newest layers of a manifest that fit in `max_bytes` to the disk cache, and returns their size.
+    /// It needs no open shard. It fails if the manifest's owner deletes an object meanwhile.
     pub async fn preload_layers(&self, branch: BranchId, pointer: &ManifestPointer, max_bytes: u64) -> Result<u64> {
-        let (layers, byte_count) = self.select_layers(branch, pointer, max_bytes).await?;
+        let (layers, byte_count) = self.select_layers(&mut KnownRuns::default(), branch, pointer, max_bytes).await?;
         let extents: Vec<_> = layers.into_iter().flat_map(|layer| split_layer(branch, layer)).collect();
         let preload_extent = |extent| self.preload_extent(extent);
         stream::iter(extents).map(Ok).try_for_each_concurrent(MAX_CONCURRENT_PRELOADS, preload_extent).await?;
@@ -91,7 +102,7 @@ impl PageStore {
             return Ok(*byte_count);
         }
         let storage = &self.node.storage;
-        let (layers, byte_count) = self.select_layers(branch, &pointer, max_bytes).await?;
+        let (layers, byte_count) = self.select_layers(&mut mirror.known_runs, branch, &pointer, max_bytes).await?;
         for &layer in &layers {
             if !mirror.downloaded_layers.contains_key(&layer.name.id)
                 && !split_layer(branch, layer).all(|extent| storage.is_extent_on_disk(&extent))

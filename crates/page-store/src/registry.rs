@@ -3,6 +3,7 @@
 use async_trait::async_trait;
 use branchline_types::{BranchId, Error, Lsn, Result, ShardId};
 
+use crate::format::manifest::Snapshot;
 use crate::format::object_name::ObjectName;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -38,6 +39,12 @@ pub trait ManifestRegistry: Send + Sync + 'static {
 }
 
 impl ManifestPointer {
+    /// Returns both copies of the manifest, and of its `snapshot`.
+    pub(crate) fn list_objects(&self, snapshot: Option<&Snapshot>) -> Result<Vec<ObjectName>> {
+        let names = snapshot.map(|snapshot| snapshot.name).into_iter().chain([self.parse_object_name()?]);
+        Ok(names.flat_map(ObjectName::list_copies).collect())
+    }
+
     pub(crate) fn parse_object_name(&self) -> Result<ObjectName> {
         ObjectName::parse_path(&self.object)
             .ok_or_else(|| Error::corruption(format!("{:?} is not the path of a manifest", self.object)))

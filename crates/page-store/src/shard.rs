@@ -78,18 +78,6 @@ impl ShardContext {
         self.damaged_branches.lock().insert(branch);
         self.damage_reported.notify_one();
     }
-
-    pub async fn read_manifest(&self, branch: BranchId, pointer: &ManifestPointer) -> Result<Manifest> {
-        let [name, copy_name] = pointer.parse_object_name()?.list_manifest_objects();
-        match self.node.storage.read_record(branch, name).await {
-            Err(error) if error.kind == ErrorKind::Corruption => {
-                let manifest = self.node.storage.read_record(branch, copy_name).await.add_context(|| &error)?;
-                tracing::warn!(%branch, shard = %self.id, %error, "using the copy of a manifest");
-                Ok(manifest)
-            }
-            result => result,
-        }
-    }
 }
 
 #[derive(Default)]
@@ -176,7 +164,7 @@ impl Shard {
 
     async fn load_manifest(&self, branch: BranchId) -> Result<Option<(ManifestPointer, Manifest)>> {
         let Some(pointer) = self.context.registry.load_manifest(branch).await? else { return Ok(None) };
-        let result = self.context.read_manifest(branch, &pointer).await;
+        let result = self.context.node.storage.read_manifest(branch, &pointer, None).await;
         let manifest = self.context.confirm_corruption(branch, result).await?;
         Ok(Some((pointer, manifest)))
     }

@@ -11,11 +11,10 @@ use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
 use crate::format::manifest::Manifest;
-use crate::maintenance::{self, ObjectLedger};
+use crate::maintenance::{self, ObjectLedger, RebuildScope};
 use crate::memory_layer::MemoryLayer;
 use crate::read::SummarySlot;
-use crate::retention::Retention;
-use crate::run::Run;
+use crate::run_set::RunSet;
 use crate::shard::ShardContext;
 use crate::storage::Storage;
 use crate::view::View;
@@ -28,8 +27,8 @@ pub(crate) struct BranchState {
     pub parent: Option<Arc<BranchState>>,
     /// The fork point, or zero for a root branch. The branch's own changes are after it.
     pub start_lsn: Lsn,
-    /// Set in the private branch of a `Rebuild`. The runs before this LSN belong to the serving branch.
-    pub rebuild_start_lsn: Option<Lsn>,
+    /// Set in the private branch of a `Rebuild`.
+    pub rebuild_scope: Option<RebuildScope>,
     /// Replaced only by `update_view`.
     pub view: ArcSwap<View>,
     /// Held to write to the active memory layer, or to replace it. It is taken before `ledger`.
@@ -56,10 +55,10 @@ impl BranchState {
         manifest: Option<(ManifestPointer, Manifest)>,
     ) -> Arc<Self> {
         let (pointer, manifest) = manifest.unzip();
-        let manifest =
-            manifest.unwrap_or(Manifest { durable_lsn: start_lsn, retention: Retention::default(), runs: vec![] });
+        let manifest = manifest.unwrap_or(Manifest { durable_lsn: start_lsn, ..Manifest::default() });
         let view = View {
-            runs: manifest.runs.into_iter().map(|descriptor| Run::new(id, descriptor, None)).collect(),
+            runs: Arc::new(RunSet::open_runs(id, manifest.runs, &[])),
+            levels: manifest.levels,
             frozen_layers: Vec::new(),
             active_layer: Arc::new(MemoryLayer::new(manifest.durable_lsn, shard.get_memory_budget().clone())),
             adopted_lsn: if shard.is_replica { manifest.durable_lsn } else { Lsn::ZERO },
@@ -67,15 +66,17 @@ impl BranchState {
             manifest_number: 0,
             cache_id: shard.node.allocate_cache_id(),
         };
-        Self::new(shard, id, parent, start_lsn, view, pointer).start_tasks()
+        Self::new(shard, id, parent, start_lsn, view, ObjectLedger::new(pointer, manifest.snapshot)).start_tasks()
     }
 
-    /// Returns a private branch that is in this one's state at `lsn`, which `runs` hold.
-    pub fn start_rebuild(&self, runs: Vec<Arc<Run>>, lsn: Lsn) -> Arc<Self> {
+    /// Returns a private branch that is in this one's state at the start of `scope`, which `runs` hold.
+    pub fn start_rebuild(&self, runs: RunSet, scope: RebuildScope) -> Arc<Self> {
+        let lsn = scope.start_lsn;
         let mut retention = self.view.load().retention.clone();
         Arc::make_mut(&mut retention).lower_horizon(lsn);
         let view = View {
-            runs,
+            runs: Arc::new(runs),
+            levels: Vec::new(),
             frozen_layers: Vec::new(),
             active_layer: self.create_memory_layer(lsn),
             adopted_lsn: Lsn::ZERO,
@@ -83,8 +84,9 @@ impl BranchState {
             manifest_number: 0,
             cache_id: self.shard.node.allocate_cache_id(),
         };
-        let state = Self::new(self.shard.clone(), self.id, self.parent.clone(), self.start_lsn, view, None);
-        Self { rebuild_start_lsn: Some(lsn), cancellation: self.cancellation.child_token(), ..state }.start_tasks()
+        let ledger = ObjectLedger::default();
+        let state = Self::new(self.shard.clone(), self.id, self.parent.clone(), self.start_lsn, view, ledger);
+        Self { rebuild_scope: Some(scope), cancellation: self.cancellation.child_token(), ..state }.start_tasks()
     }
 
     fn new(
@@ -93,11 +95,11 @@ impl BranchState {
         parent: Option<Arc<Self>>,
         start_lsn: Lsn,
         view: View,
-        pointer: Option<ManifestPointer>,
+        ledger: ObjectLedger,
     ) -> Self {
         Self {
             cancellation: parent.as_ref().map_or(&shard.cancellation, |parent| &parent.cancellation).child_token(),
-            rebuild_start_lsn: None,
+            rebuild_scope: None,
             summary_slot: SummarySlot::default(),
             shard,
             id,
@@ -105,7 +107,7 @@ impl BranchState {
             start_lsn,
             view: ArcSwap::from_pointee(view),
             writer_lock: Mutex::new(()),
-            ledger: Mutex::new(ObjectLedger::new(pointer)),
+            ledger: Mutex::new(ledger),
             are_ancestors_complete: AtomicBool::new(false),
             lsn_advanced: Notify::new(),
             state_changed: Notify::new(),

@@ -22,6 +22,8 @@ use crate::{Config, ManifestRegistry, Materializer, Metrics, Shard, Tuning};
 const MEMORY_BYTES_PER_SKETCH_SLOT: usize = 256;
 /// Flushes mostly wait for the object store, so they are not limited to the core count.
 const MAX_CONCURRENT_FLUSHES: usize = 32;
+/// Paced jobs share one rate, so more of them would only add to the work that a crash discards.
+const MAX_UNPUBLISHED_SECONDS: u64 = 60;
 const MAX_CONCURRENT_PREFETCHES: usize = 64;
 /// The layers that all jobs hold in memory while a slow object store receives them.
 pub(crate) const MAX_UPLOAD_BYTES: usize = 256 << 20;
@@ -36,7 +38,10 @@ pub(crate) struct Node {
     pub cost_sketch: CostSketch,
     next_cache_id: AtomicU64,
     pub flush_permits: Semaphore,
-    /// Merges have two pools, so that hours-long merges cannot starve those of recent runs.
+    /// The parallel jobs of one merge, with and without a backlog.
+    pub max_job_count: usize,
+    pub paced_job_count: usize,
+    /// Merge jobs have two pools, so that those of old levels never delay those of recent ones.
     pub short_merge_permits: Semaphore,
     pub long_merge_permits: Semaphore,
     /// Flushes have their own, because they must not wait for the large layers of merges.
@@ -89,8 +94,14 @@ impl PageStore {
             )));
         }
         let memory_limit_bytes = config.memory_layer_limit_mb.saturating_mul(MEGABYTE) as usize;
-        let merge_count = (std::thread::available_parallelism()?.get() / 4).max(1);
+        let merge_count = config.tuning.job_count.unwrap_or(std::thread::available_parallelism()?.get() / 4).max(1);
+        let paced_job_count = match u64::from(config.upload_mb_per_second) * MEGABYTE {
+            0 => merge_count,
+            rate => (rate * MAX_UNPUBLISHED_SECONDS) as usize / config.tuning.job_bytes.max(1),
+        };
         let node = Node {
+            max_job_count: merge_count,
+            paced_job_count: paced_job_count.clamp(1, merge_count),
             storage: Arc::new(storage),
             tuning: config.tuning,
             compaction_codec: if config.compact_with_zstd { Codec::Zstd } else { Codec::Lz4 },

@@ -3,22 +3,23 @@
 use std::collections::HashMap;
 
 use branchline_types::{BranchId, Error, Result};
-use futures::TryStreamExt;
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, stream};
+use object_store::path::Path;
 use object_store::{ObjectStore, ObjectStoreExt};
-use serde::de::DeserializeOwned;
 
 use crate::ManifestPointer;
 use crate::format::directory::Directory;
-use crate::format::manifest::Manifest;
-use crate::format::object_name::{ObjectName, get_layer_prefix};
+use crate::format::manifest::RunDescriptor;
+use crate::format::object_name::get_layer_prefix;
+use crate::manifest_reader::read_manifest;
+use crate::run::MAX_CONCURRENT_REQUESTS;
 use crate::storage::Storage;
 
-async fn read_record<T: DeserializeOwned>(objects: &dyn ObjectStore, branch: BranchId, name: ObjectName) -> Result<T> {
-    let path = name.get_path(branch);
+async fn read_object(objects: &dyn ObjectStore, path: Path) -> Result<Bytes> {
     match async { objects.get(&path).await?.bytes().await }.await {
-        Ok(bytes) => Storage::decode_record_object(branch, name, &bytes),
         Err(object_store::Error::NotFound { .. }) => Err(branchline_objects::classify_not_found(objects, &path).await),
-        Err(error) => Err(Error::unavailable(error)),
+        result => result.map_err(Error::unavailable),
     }
 }
 
@@ -27,13 +28,13 @@ pub async fn verify_manifests(objects: &dyn ObjectStore, branch: BranchId, point
     let listing = objects.list(Some(&get_layer_prefix(branch))).map_ok(|object| (object.location, object.size));
     let sizes: HashMap<_, _> = listing.try_collect().await.map_err(Error::unavailable)?;
     for pointer in pointers {
-        let [name, copy_name] = pointer.parse_object_name()?.list_manifest_objects();
-        let manifest: Manifest = match read_record(objects, branch, name).await {
-            Err(error) if !error.is_retryable() => read_record(objects, branch, copy_name).await?,
-            result => result?,
-        };
-        for run in manifest.runs {
-            for layer in read_record::<Directory>(objects, branch, run.directory).await?.layers {
+        let sizes = &sizes;
+        let verify_run = |run: RunDescriptor| async move {
+            let bytes = read_object(objects, run.directory.get_path(branch)).await?;
+            let directory: Directory = Storage::decode_record_object(branch, run.directory, &bytes)?;
+            directory.validate_partitions()?;
+            for layer_index in directory.find_layer_ranges(run.keys).into_keys() {
+                let layer = directory.layers[layer_index as usize];
                 let path = layer.name.get_path(branch);
                 if sizes.get(&path) != Some(&layer.byte_count.into()) {
                     return Err(Error::corruption(format!(
@@ -42,7 +43,10 @@ pub async fn verify_manifests(objects: &dyn ObjectStore, branch: BranchId, point
                     )));
                 }
             }
-        }
+            Ok(())
+        };
+        let runs = read_manifest(branch, pointer, None, |path| read_object(objects, path)).await?.runs;
+        stream::iter(runs).map(Ok).try_for_each_concurrent(MAX_CONCURRENT_REQUESTS, verify_run).await?;
     }
     Ok(())
 }

@@ -4,16 +4,19 @@ use std::sync::Arc;
 
 use branchline_types::Lsn;
 
-use crate::format::manifest::Manifest;
+use crate::format::manifest::{Level, Manifest};
 use crate::memory_layer::MemoryLayer;
 use crate::retention::Retention;
-use crate::run::Run;
+use crate::run::{Run, sum_run_bytes};
+use crate::run_set::RunSet;
 
-/// In the order runs, frozen layers, active layer, the sources have ascending and disjoint LSN ranges. The state at
-/// each source's start and end LSN stays readable for as long as that source exists, even below the horizon.
+/// In the order runs, frozen layers, active layer, the sources of one key have ascending and disjoint LSN ranges. The key
+/// stays readable at each source's start and end LSN for as long as that source exists, even below the horizon.
 #[derive(Clone)]
 pub(crate) struct View {
-    pub runs: Vec<Arc<Run>>,
+    pub runs: Arc<RunSet>,
+    /// Oldest first. They cover all runs but those that a rebuild has borrowed.
+    pub levels: Vec<Level>,
     /// Memory layers that wait for their flush.
     pub frozen_layers: Vec<Arc<MemoryLayer>>,
     pub active_layer: Arc<MemoryLayer>,
@@ -44,11 +47,21 @@ impl View {
     }
 
     pub fn get_stored_bytes(&self) -> u64 {
-        self.runs.iter().map(|run| run.descriptor.byte_count).sum()
+        sum_run_bytes(&self.runs)
     }
 
     pub fn get_memory_bytes(&self) -> usize {
         self.iterate_memory_layers().map(|layer| layer.get_byte_count()).sum()
+    }
+
+    /// `run` has all keys, and is after the other runs.
+    pub fn push_run(&mut self, run: Arc<Run>, tier: u8) {
+        self.levels.push(Level::for_run(&run.descriptor, tier));
+        self.runs = Arc::new(self.runs.iter().cloned().chain([run]).collect());
+    }
+
+    pub fn iterate_merging_levels(&self) -> impl Iterator<Item = &Level> {
+        self.levels.iter().filter(|level| level.is_merging())
     }
 
     pub fn find_run(&self, run: &Arc<Run>) -> Option<usize> {
@@ -69,12 +82,19 @@ impl View {
         self.get_prefix_lsn(self.get_uploaded_runs().len())
     }
 
+    pub fn get_uploaded_levels(&self) -> &[Level] {
+        let uploaded_lsn = self.get_uploaded_lsn();
+        &self.levels[..self.levels.partition_point(|level| level.end_lsn <= uploaded_lsn)]
+    }
+
     pub fn build_manifest(&self) -> Manifest {
         let runs = self.get_uploaded_runs();
         Manifest {
             durable_lsn: self.get_prefix_lsn(runs.len()),
             retention: Retention::clone(&self.retention),
             runs: runs.iter().map(|run| run.descriptor.clone()).collect(),
+            levels: self.get_uploaded_levels().to_vec(),
+            snapshot: None,
         }
     }
 }

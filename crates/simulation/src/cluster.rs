@@ -210,6 +210,9 @@ fn generate_page_server_config() -> branchline_page_server::Config {
             layer_bytes: choose_value(&[2000, 1 << 20]),
             image_threshold_bytes: choose_value(&[200, 8192]),
             fan_in: choose_value(&[2, 4]),
+            job_bytes: choose_value(&[8000, 1 << 30]),
+            job_count: Some(choose_value(&[1, 3])),
+            manifest_change_count: choose_value(&[0, 128]),
             ..Tuning::default()
         },
         ..Default::default()

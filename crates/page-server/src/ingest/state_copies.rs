@@ -3,9 +3,7 @@
 //! Some never change, and the read of an absent one visits every run. With recent copies, a damaged old layer stops
 //! neither a restarted ingest nor the rebuild of a later run.
 
-use std::collections::HashSet;
-
-use branchline_page_store::{Branch, CachedRead, ReadClass, ValueKind, WriteBatch};
+use branchline_page_store::{Branch, WriteBatch};
 use branchline_types::{Lsn, ShardFilter};
 
 use crate::history::HistoryRecorder;
@@ -25,22 +23,13 @@ impl StateCopies {
 
     /// `batch` holds the changes from the branch's last LSN to `end_lsn`. It never waits for the object store.
     pub fn add_copies_if_due(&mut self, branch: &Branch, filter: &ShardFilter, batch: &mut WriteBatch, end_lsn: Lsn) {
-        let lsn = branch.get_last_lsn();
-        if end_lsn < self.due_lsn || end_lsn <= lsn {
+        if end_lsn < self.due_lsn || end_lsn <= branch.get_last_lsn() {
             return;
         }
-        let changed_keys: HashSet<_> = batch.iterate_keys().copied().collect();
         let keys = DOCUMENT_KEYS.into_iter().chain(HistoryRecorder::iterate_state_keys());
-        let mut reader = branch.create_cached_reader(ReadClass::Demand);
-        let (mut value, mut byte_count) = (Vec::new(), 0);
-        for key in keys.filter(|key| is_key_in_shard(key, filter) && !changed_keys.contains(key)) {
-            match reader.read_value(&key, lsn, &mut value) {
-                Ok(CachedRead::Found(_)) => batch.put_value(key, end_lsn, ValueKind::Image, &value),
-                Ok(CachedRead::Absent) => batch.delete_key(key, end_lsn),
-                Ok(CachedRead::NotCached) | Err(_) => {}
-            }
-            byte_count += value.len() as u64;
-        }
+        let lengths =
+            keys.filter(|key| is_key_in_shard(key, filter)).filter_map(|key| branch.append_copy(batch, key, end_lsn));
+        let byte_count = lengths.sum::<usize>() as u64;
         self.due_lsn = end_lsn + MIN_INTERVAL_BYTES.max(byte_count * WAL_BYTES_PER_COPIED_BYTE);
     }
 }

@@ -43,6 +43,8 @@ struct Arguments {
     block_bytes: usize,
     #[arg(long, default_value_t = Config::default().tuning.fan_in)]
     fan_in: usize,
+    #[arg(long, default_value_t = Config::default().tuning.job_bytes >> 20)]
+    job_mb: usize,
 }
 
 #[derive(clap::Subcommand)]
@@ -75,6 +77,7 @@ async fn main() -> Result<()> {
     let tuning = &mut arguments.config.tuning;
     (tuning.memory_layer_bytes, tuning.layer_bytes) =
         (arguments.memory_layer_mb << 20, arguments.memory_layer_mb << 19);
+    tuning.job_bytes = arguments.job_mb << 20;
     tuning.image_threshold_bytes = arguments.image_threshold_bytes;
     (tuning.block_bytes, tuning.fan_in) = (arguments.block_bytes, arguments.fan_in);
     let store = PageStore::open(arguments.config, &std::env::temp_dir(), Arc::new(InMemory::new()))?;
@@ -214,19 +217,19 @@ impl Measurement {
         self.replay.ingest_until(root, first_lsn).await?;
         wait_for_merges(root).await;
         let earlier_bytes = written_bytes.get();
-        let mut max_run_count = 0;
+        let mut max_level_count = 0;
         for lsn in (first_lsn.0..traffic_end_lsn.0).step_by(STEP_BYTES as usize) {
             self.replay.ingest_until(root, Lsn(lsn)).await?;
             wait_for_merges(root).await;
             root.clean_history(Lsn(lsn - retained_bytes), &[], CleanupEffort::Economical).await?;
-            max_run_count = max_run_count.max(root.get_statistics().run_count);
+            max_level_count = max_level_count.max(root.get_statistics().level_count);
         }
         let amplification = (written_bytes.get() - earlier_bytes) as f64 / (traffic_end_lsn - first_lsn) as f64;
         let stored_mb = root.get_statistics().stored_bytes >> 20;
         let reused_mb = self.store.get_metrics().reused_layer_bytes.get() >> 20;
         root.clean_history(root.get_last_lsn(), &[], CleanupEffort::Full).await?;
         println!(
-            "{amplification:.2} bytes written per WAL byte, at most {max_run_count} runs; MB stored: {} at first, \
+            "{amplification:.3} bytes written per WAL byte, at most {max_level_count} levels; MB stored: {} at first, \
              {stored_mb} at the end, {} without history; {reused_mb} MB reused",
             base_bytes >> 20,
             root.get_statistics().stored_bytes >> 20

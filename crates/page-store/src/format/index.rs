@@ -10,6 +10,7 @@ use branchline_types::{Error, Key, KeyKind, Lsn, Result};
 use serde::{Deserialize, Serialize};
 
 use super::section::decode_record;
+use crate::key_range::KeyRange;
 use crate::storage::Weighted;
 
 fn split_key(key: &Key) -> (u128, u16) {
@@ -178,6 +179,14 @@ impl Index {
     pub fn has_key_between(&self, first: &Key, last: &Key) -> bool {
         let (Ok(key_index) | Err(key_index)) = self.search_key(first);
         self.get_key(key_index).is_some_and(|key| key <= *last)
+    }
+
+    /// Returns the indexes of the blocks that can hold one of `keys`.
+    pub fn find_blocks(&self, keys: KeyRange) -> Range<usize> {
+        let (Ok(start) | Err(start)) = self.search_key(&keys.first);
+        let (Ok(end) | Err(end)) = self.search_key(&keys.last).map(|key_index| key_index + 1);
+        let count_blocks = |end| self.block_key_indexes.partition_point(|&index| usize::from(index) < end);
+        count_blocks(start).saturating_sub(1)..count_blocks(end)
     }
 
     pub fn get_key(&self, key_index: usize) -> Option<Key> {

@@ -5,9 +5,12 @@
 //!             (object)    (object)         (sections of a layer object)
 //! ```
 //!
-//! A **run** holds every change of one branch and shard in an LSN range, sorted by (key, LSN). It is divided into
-//! **partitions**, each of which is a sequence of blocks followed by their index. A **layer** is an object that holds
-//! whole partitions. Manifests, directories, indexes and blocks are all wrapped in a [`section`].
+//! A **run** holds every change of one branch and shard in a key range and an LSN range, sorted by (key, LSN). It is
+//! divided into **partitions**, each of which is a sequence of blocks followed by their index. A **layer** is an object
+//! that holds whole partitions. Manifests, directories, indexes and blocks are all wrapped in a [`section`].
+//!
+//! An **index copy** is an object with the index sections of consecutive layers of a directory, unchanged and in order. It
+//! loads many indexes with one request, and tells which keys a lost layer did not have.
 
 pub(crate) mod block;
 pub(crate) mod directory;

@@ -11,15 +11,31 @@ pub(crate) enum ObjectKind {
     Manifest,
     /// Has the identifier and the bytes of a manifest. Unlike a run, a manifest cannot be rebuilt from the log.
     ManifestCopy,
+    Snapshot,
+    SnapshotCopy,
+    IndexCopy,
 }
 
 impl ObjectKind {
+    const ALL: [Self; 7] = [
+        Self::Layer,
+        Self::Directory,
+        Self::Manifest,
+        Self::ManifestCopy,
+        Self::Snapshot,
+        Self::SnapshotCopy,
+        Self::IndexCopy,
+    ];
+
     fn get_extension(self) -> &'static str {
         match self {
             Self::Layer => "layer",
             Self::Directory => "run",
             Self::Manifest => "manifest",
             Self::ManifestCopy => "manifest-copy",
+            Self::Snapshot => "snapshot",
+            Self::SnapshotCopy => "snapshot-copy",
+            Self::IndexCopy => "indexes",
         }
     }
 }
@@ -44,20 +60,20 @@ impl ObjectName {
         format!("{}/{shard}-{generation}-{id:032x}.{}", get_layer_prefix(branch), kind.get_extension()).into()
     }
 
-    /// Returns a manifest's name and that of its copy.
-    pub fn list_manifest_objects(self) -> [Self; 2] {
-        [self, Self { kind: ObjectKind::ManifestCopy, ..self }]
+    /// Returns the name of a manifest or a snapshot, and that of its copy.
+    pub fn list_copies(self) -> [Self; 2] {
+        let kind = if self.kind == ObjectKind::Snapshot { ObjectKind::SnapshotCopy } else { ObjectKind::ManifestCopy };
+        [self, Self { kind, ..self }]
     }
 
     pub fn parse_path(path: &str) -> Option<Self> {
         let (stem, extension) = path.rsplit_once('/')?.1.split_once('.')?;
-        let kinds = [ObjectKind::Layer, ObjectKind::Directory, ObjectKind::Manifest, ObjectKind::ManifestCopy];
         let mut fields = stem.splitn(3, '-');
         Some(Self {
             shard: ShardId(fields.next()?.parse().ok()?),
             generation: Generation(fields.next()?.parse().ok()?),
             id: u128::from_str_radix(fields.next()?, 16).ok()?,
-            kind: kinds.into_iter().find(|kind| kind.get_extension() == extension)?,
+            kind: ObjectKind::ALL.into_iter().find(|kind| kind.get_extension() == extension)?,
         })
     }
 }

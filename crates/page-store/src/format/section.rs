@@ -13,7 +13,8 @@ use branchline_types::{Error, Result};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-const FORMAT_VERSION: u8 = 1;
+/// Version 2 changed manifests and directories.
+const FORMAT_VERSION: u8 = 2;
 const HEADER_BYTES: usize = 6;
 const MAX_UNCOMPRESSED_BYTES: usize = 1 << 30;
 const ZSTD_LEVEL: i32 = 1;
@@ -71,9 +72,11 @@ pub(crate) fn decode_section(address: SectionAddress, section: &[u8]) -> Result<
     if u32::from_le_bytes(*checksum) != compute_checksum(address, body) {
         return Err(Error::corruption("checksum mismatch"));
     }
-    if version != FORMAT_VERSION {
+    if !(1..=FORMAT_VERSION).contains(&version) {
         // Not `Corruption`: that would invite a rebuild of intact layers that a newer release wrote.
-        return Err(Error::refused(format!("format version is {version}, but this release reads {FORMAT_VERSION}")));
+        return Err(Error::refused(format!(
+            "format version is {version}, but this release reads 1 to {FORMAT_VERSION}"
+        )));
     }
     let length = u32::from_le_bytes(length) as usize;
     let contents = match codec {
@@ -92,6 +95,18 @@ pub(crate) fn decode_section(address: SectionAddress, section: &[u8]) -> Result<
 /// Appends a section whose contents are `record` in the postcard encoding.
 pub(crate) fn append_record(object: &mut Vec<u8>, object_id: u128, record: &impl Serialize) -> Result<()> {
     append_section(object, object_id, Codec::Zstd, &postcard::to_stdvec(record).map_err(Error::internal)?)
+}
+
+/// An object that consists of one section.
+pub(crate) trait StoredRecord: DeserializeOwned {
+    fn decode_version_1(contents: &[u8]) -> Result<Self> {
+        decode_record(contents)
+    }
+
+    fn decode_object(object_id: u128, bytes: &[u8]) -> Result<Self> {
+        let contents = decode_section(SectionAddress { object_id, offset: 0 }, bytes)?;
+        if bytes[0] == 1 { Self::decode_version_1(&contents) } else { decode_record(&contents) }
+    }
 }
 
 pub(crate) fn decode_record<T: DeserializeOwned>(contents: &[u8]) -> Result<T> {

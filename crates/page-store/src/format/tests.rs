@@ -6,12 +6,13 @@ use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 
 use super::block::{Block, BlockBuilder};
-use super::directory::{Directory, Layer, Partition};
+use super::directory::{Directory, IndexCopy, Layer, Partition};
 use super::history::{Change, ChangeKind, HistoryBuffer};
 use super::index::{Index, IndexBuilder};
 use super::object_name::{ObjectKind, ObjectName};
 use super::section::{Codec, SectionAddress, append_section, decode_record, decode_section};
 use crate::deletions::RangeDeletion;
+use crate::key_range::KeyRange;
 
 const ADDRESS: SectionAddress = SectionAddress { object_id: 0, offset: 0 };
 
@@ -94,10 +95,14 @@ fn malformed_directories_cause_no_panic() {
         layers: vec![Layer { name, byte_count: 100, superseded_bytes: 0 }],
         partitions: [0, 4, 8].map(build_partition).into(),
         deletions: vec![RangeDeletion { first: build_key(1), last: build_key(5), lsn: Lsn(6) }; 2].into(),
+        index_copies: vec![IndexCopy { name, layer_indexes: 0..1, byte_count: 30 }],
+        ..Directory::default()
     };
     fuzz_decoder(&postcard::to_stdvec(&directory).unwrap(), |input| {
         let Ok(directory) = decode_record::<Directory>(&input) else { return false };
         directory.validate_partitions().is_ok()
+            && directory.find_layer_ranges(KeyRange::ALL).len() == 1
+            && directory.partitions.iter().all(|partition| directory.locate_index_copy(partition).is_some())
             && [0, 5, 9].map(build_key).iter().all(|key| {
                 directory.deletions.find_last_deletion(key, Lsn(6));
                 let partition = directory.find_partition(key, Lsn(6));
@@ -122,5 +127,5 @@ fn malformed_sections_cause_no_panic() {
 
 #[test]
 fn a_newer_format_version_is_refused_and_not_reported_as_damage() {
-    assert_eq!(decode_section(ADDRESS, &append_checksum(vec![2; 10])).unwrap_err().kind, ErrorKind::Refused);
+    assert_eq!(decode_section(ADDRESS, &append_checksum(vec![3; 10])).unwrap_err().kind, ErrorKind::Refused);
 }

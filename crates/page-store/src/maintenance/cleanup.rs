@@ -1,16 +1,20 @@
-//! Decides when the history below the horizon is folded into one run.
+//! Decides when the history below the horizon is folded into one level.
 //!
-//! Every merge drops what is no longer retained, so this only adds the merges that include the oldest run.
+//! Every merge drops what is no longer retained, so this only adds the merges that include the oldest level.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use branchline_types::{Lsn, Result};
 
-use super::compaction::{MAX_TIER, ReservedMerge};
+use super::compaction::{MAX_TIER, MergePlan, ReservedMerge};
 use crate::Branch;
+use crate::format::manifest::Level;
+use crate::key_range::KeyRange;
 use crate::retention::Retention;
-use crate::run::Run;
+use crate::run::{Run, sum_run_bytes};
 use crate::state::BranchState;
+use crate::view::View;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum CleanupEffort {
@@ -22,7 +26,9 @@ pub enum CleanupEffort {
 
 impl Branch {
     /// Discards the LSNs below `horizon`, except for `pins`. Read the horizon before the pins, so that the list has
-    /// every pin below it. A call that has nothing to reclaim costs no I/O, once the oldest run's directory is loaded.
+    /// every pin below it. A call that has nothing to reclaim costs no I/O, once the oldest directories are loaded.
+    ///
+    /// A fold continues in the background if the call is cancelled. It reports damage after it has cleaned all other keys.
     pub async fn clean_history(&self, horizon: Lsn, pins: &[Lsn], effort: CleanupEffort) -> Result<()> {
         let branch = &self.state;
         branch.check_running()?;
@@ -34,50 +40,61 @@ impl Branch {
             let horizon = horizon.min(view.get_uploaded_lsn());
             Arc::make_mut(&mut view.retention).advance_horizon(horizon, pins);
         });
-        let view = branch.view.load_full();
-        if let Some(oldest) = view.runs.first().filter(|run| run.descriptor.start_lsn < view.retention.horizon) {
-            branch.shard.report_corruption(branch.id, oldest.load_directory(branch.get_storage()).await).await?;
-        }
-        drop(view);
-        if let Some(merge) = branch.wait_for_value(&branch.state_changed, || reserve_fold(branch, effort)).await?? {
-            merge.execute_merge().await?;
-        }
+        let oldest_runs = {
+            let view = branch.view.load();
+            let oldest = view.levels.first().filter(|level| level.start_lsn < view.retention.horizon);
+            oldest.map_or(Vec::new(), |level| view.runs.get_level_runs(level).to_vec())
+        };
+        branch.load_intact_directories(&oldest_runs).await?;
+        drop(oldest_runs);
+        let damage = match branch.wait_for_value(&branch.state_changed, || reserve_fold(branch, effort)).await? {
+            Some(merge) => merge.execute_merge().await?,
+            None => None,
+        };
         if effort == CleanupEffort::Full {
             branch.wait_for_deletions().await?;
         }
-        Ok(())
+        damage.map_or(Ok(()), Err)
     }
 }
 
-/// Returns `None` while a run of the fold is being merged, unless that merge has failed on damaged data, and
-/// `Some(Ok(None))` if no fold is due.
-fn reserve_fold(branch: &Arc<BranchState>, effort: CleanupEffort) -> Option<Result<Option<ReservedMerge>>> {
-    let mut ledger = branch.ledger.lock();
-    let view = branch.view.load();
-    let horizon = view.retention.horizon;
-    let run_count = view.runs.partition_point(|run| match effort {
-        CleanupEffort::Economical => run.descriptor.end_lsn <= horizon,
-        CleanupEffort::Full => run.descriptor.start_lsn < horizon,
+/// Returns `None` while a level of the fold is being merged, and `Some(None)` if no fold is due.
+fn reserve_fold(branch: &Arc<BranchState>, effort: CleanupEffort) -> Option<Option<ReservedMerge>> {
+    let mut is_free = false;
+    let merge = ReservedMerge::reserve_levels(branch, |view, ledger| {
+        let horizon = view.retention.horizon;
+        let level_count = view.levels.partition_point(|level| match effort {
+            CleanupEffort::Economical => level.end_lsn <= horizon,
+            CleanupEffort::Full => level.start_lsn < horizon,
+        });
+        let levels = &view.levels[..level_count];
+        is_free = levels.iter().all(|level| ledger.is_free(level));
+        let plan = MergePlan { level_indexes: 0..level_count, tier: MAX_TIER, ranges: vec![KeyRange::ALL] };
+        (is_free && is_fold_due(branch, view, levels, effort)).then_some(plan)
     });
-    let inputs = &view.runs[..run_count];
-    let Some((oldest, later_runs)) = inputs.split_first() else { return Some(Ok(None)) };
-    let later_bytes: u64 = later_runs.iter().map(|run| run.descriptor.byte_count).sum();
-    let garbage_bytes =
-        estimate_superseded_bytes(oldest, &view.retention) + estimate_deleted_bytes(inputs, &view.retention);
-    let is_due = match effort {
-        CleanupEffort::Economical => 2 * (garbage_bytes + later_bytes) > oldest.descriptor.byte_count + later_bytes,
-        CleanupEffort::Full => {
-            run_count > 1 || garbage_bytes > 0 || oldest.descriptor.directory.shard != branch.shard.id
-        }
+    is_free.then_some(merge)
+}
+
+fn is_fold_due(branch: &BranchState, view: &View, levels: &[Level], effort: CleanupEffort) -> bool {
+    let Some(oldest_level) = levels.first() else { return false };
+    let select_runs = |levels: &[Level]| -> Vec<_> {
+        let runs = levels.iter().flat_map(|level| view.runs.get_level_runs(level));
+        // The garbage of a damaged run cannot be reclaimed, and would keep a fold due.
+        runs.filter(|run| effort == CleanupEffort::Full || !branch.has_only_suspect_layers(run)).cloned().collect()
     };
-    if !is_due {
-        return Some(Ok(None));
+    let (oldest_runs, runs) = (select_runs(&levels[..1]), select_runs(levels));
+    let superseded_bytes: u64 = oldest_runs.iter().map(|run| estimate_superseded_bytes(run, &view.retention)).sum();
+    let garbage_bytes = superseded_bytes + estimate_deleted_bytes(&oldest_runs, &runs, &view.retention);
+    let total_bytes = sum_run_bytes(&runs);
+    let is_folded = |run: &Arc<Run>| {
+        let run = &run.descriptor;
+        (run.start_lsn, run.end_lsn, run.directory.shard)
+            == (oldest_level.start_lsn, oldest_level.end_lsn, branch.shard.id)
+    };
+    match effort {
+        CleanupEffort::Economical => 2 * (garbage_bytes + total_bytes - sum_run_bytes(&oldest_runs)) > total_bytes,
+        CleanupEffort::Full => garbage_bytes > 0 || !runs.iter().all(is_folded),
     }
-    if let Some(error) = inputs.iter().find_map(|run| ledger.merging_runs.get(&run.descriptor.directory)?.clone()) {
-        return Some(Err(error));
-    }
-    let is_free = inputs.iter().all(|run| ledger.is_free(run));
-    is_free.then(|| Ok(Some(ReservedMerge::new(branch, &mut ledger, inputs, MAX_TIER))))
 }
 
 /// What a cleaned run still holds for its pins is assumed to be spread evenly over them.
@@ -89,18 +106,29 @@ fn estimate_superseded_bytes(run: &Run, retention: &Retention) -> u64 {
     (descriptor.superseded_bytes * released_count as u64).div_ceil(old_pin_count.max(1) as u64)
 }
 
-/// Counts the oldest run's partitions that lie within a range deletion, such as those of a dropped table.
-fn estimate_deleted_bytes(runs: &[Arc<Run>], retention: &Retention) -> u64 {
-    let Some(oldest) = runs[0].get_cached_directory() else { return 0 };
+/// Counts the partitions of `oldest_runs` that lie within a range deletion of `runs`, such as those of a dropped table.
+fn estimate_deleted_bytes(oldest_runs: &[Arc<Run>], runs: &[Arc<Run>], retention: &Retention) -> u64 {
     let directories = runs.iter().filter_map(|run| run.get_cached_directory());
+    let deletions: BTreeSet<_> = directories.flat_map(|directory| directory.deletions.get_deletions()).collect();
+    let deletions = Vec::from_iter(deletions);
+    // The deletions ascend by first key, and these are the running maxima of their last keys.
+    let last_keys = deletions.iter().scan(KeyRange::ALL.first, |last_key, deletion| {
+        *last_key = deletion.last.max(*last_key);
+        Some(*last_key)
+    });
+    let last_keys = Vec::from_iter(last_keys);
     let mut byte_count = 0;
-    for deletion in directories.flat_map(|directory| directory.deletions.get_deletions()) {
-        for partition in oldest.find_overlapping_partitions(deletion.first, deletion.last) {
-            let is_covered = deletion.first <= partition.first_key && partition.last_key <= deletion.last;
-            let is_hidden = partition.first_lsn < deletion.lsn
-                && deletion.lsn <= retention.find_next_retained_lsn(partition.first_lsn);
-            byte_count += if is_covered && is_hidden { partition.get_byte_count() } else { 0 };
+    for (run, directory) in oldest_runs.iter().filter_map(|run| Some((run, run.get_cached_directory()?))) {
+        let keys = run.descriptor.keys;
+        let deletions = &deletions[last_keys.partition_point(|last_key| *last_key < keys.first)..];
+        for deletion in deletions.iter().take_while(|deletion| deletion.first <= keys.last) {
+            for partition in run.find_partitions(directory, deletion.get_keys()) {
+                let is_covered = deletion.get_keys().contains_range(partition.get_keys());
+                let is_hidden = partition.first_lsn < deletion.lsn
+                    && deletion.lsn <= retention.find_next_retained_lsn(partition.first_lsn);
+                byte_count += if is_covered && is_hidden { partition.get_byte_count() } else { 0 };
+            }
         }
     }
-    byte_count.min(runs[0].descriptor.byte_count)
+    byte_count.min(sum_run_bytes(oldest_runs))
 }

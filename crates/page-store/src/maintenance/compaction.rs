@@ -1,134 +1,110 @@
-//! Tiered compaction: `fan_in` consecutive runs of one tier become one run of the next.
+//! Tiered compaction: `fan_in` consecutive levels of one tier become one level of the next.
 //!
-//! A change is therefore rewritten at most `MAX_TIER` times, whatever the size of the database.
+//! A change is therefore rewritten at most `MAX_TIER` times, whatever the size of the database. A merge first joins the
+//! levels, which changes no run. Its jobs then replace the runs one key range at a time. The manifest has the remaining
+//! ranges, so the next owner continues with those.
 
-use std::collections::HashSet;
+use std::ops::Range;
 use std::sync::Arc;
 
-use branchline_types::{ErrorKind, Result};
+use branchline_types::{Error, Lsn, Result};
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
 
-use super::ledger::ObsoleteObjects;
-use super::{NewObjects, ObjectLedger, retry_operation, start_task};
-use crate::rewrite::{JobKind, merge_runs, run_job};
-use crate::run::Run;
+use super::range_job::{execute_job, plan_jobs};
+use super::{ObjectLedger, retry_operation, start_task};
+use crate::format::manifest::Level;
+use crate::key_range::KeyRange;
 use crate::state::BranchState;
 use crate::view::View;
 
-/// Only cleanup merges runs of this tier. With the default tuning, one holds about 4,000 flushes.
+/// Only cleanup merges levels of this tier. With the default tuning, one holds about 4,000 flushes.
 pub(crate) const MAX_TIER: u8 = 4;
-const MAX_SHORT_MERGE_TIER: u8 = 2;
+
+pub(super) struct MergePlan {
+    pub level_indexes: Range<usize>,
+    pub tier: u8,
+    pub ranges: Vec<KeyRange>,
+}
 
 pub(super) async fn run_compactions(branch: Arc<BranchState>) -> Result<()> {
     loop {
         branch.check_running()?;
-        let merge = branch.wait_for_value(&branch.state_changed, || reserve_compaction(&branch)).await?;
-        start_task(&branch, merge.retry_merge());
+        let fan_in = branch.get_tuning().fan_in;
+        let reserve_merge = || ReservedMerge::reserve_levels(&branch, |view, ledger| plan_merge(view, ledger, fan_in));
+        let merge = branch.wait_for_value(&branch.state_changed, reserve_merge).await?;
+        start_task(&branch, async move {
+            retry_operation(&merge.branch, "compaction", || merge.execute_merge()).await.map(drop)
+        });
     }
 }
 
-fn reserve_compaction(branch: &Arc<BranchState>) -> Option<ReservedMerge> {
-    let mut ledger = branch.ledger.lock();
-    let view = branch.view.load();
-    // A rebuild only borrows the runs before its own.
-    let runs = view.get_uploaded_runs();
-    let runs = &runs[runs.partition_point(|run| Some(run.descriptor.start_lsn) < branch.rebuild_start_lsn)..];
-    let inputs = runs.windows(branch.get_tuning().fan_in).find(|runs| {
-        let tier = runs[0].descriptor.tier;
-        tier < MAX_TIER && runs.iter().all(|run| run.descriptor.tier == tier && ledger.is_free(run))
+/// Continues a merge that an earlier owner or a cancelled cleanup has begun, or else begins one.
+fn plan_merge(view: &View, ledger: &ObjectLedger, fan_in: usize) -> Option<MergePlan> {
+    let levels = view.get_uploaded_levels();
+    let is_abandoned = |level: &Level| level.is_merging() && !ledger.reserved_levels.contains(&level.start_lsn);
+    if let Some(index) = levels.iter().position(is_abandoned) {
+        let Level { tier, unmerged_ranges, .. } = levels[index].clone();
+        return Some(MergePlan { level_indexes: index..index + 1, tier, ranges: unmerged_ranges });
+    }
+    let index = levels.windows(fan_in).position(|levels| {
+        levels.iter().all(|level| level.tier < MAX_TIER && level.tier == levels[0].tier && ledger.is_free(level))
     })?;
-    Some(ReservedMerge::new(branch, &mut ledger, inputs, inputs[0].descriptor.tier + 1))
+    Some(MergePlan { level_indexes: index..index + fan_in, tier: levels[index].tier + 1, ranges: vec![KeyRange::ALL] })
 }
 
-/// Keeps other merges away from its inputs until it is dropped.
+/// The exclusive right to run the jobs of one level.
 pub(super) struct ReservedMerge {
     branch: Arc<BranchState>,
-    inputs: Vec<Arc<Run>>,
-    output_tier: u8,
+    start_lsn: Lsn,
 }
 
 impl ReservedMerge {
-    /// `inputs` are consecutive runs of the current view, none of which is being merged.
-    pub fn new(branch: &Arc<BranchState>, ledger: &mut ObjectLedger, inputs: &[Arc<Run>], output_tier: u8) -> Self {
-        ledger.merging_runs.extend(inputs.iter().map(|run| (run.descriptor.directory, None)));
-        Self { branch: branch.clone(), inputs: inputs.to_vec(), output_tier }
-    }
-
-    /// Returns the index of the first input in `view`, or `None` if a repair has replaced an input.
-    fn find_inputs(&self, view: &View) -> Option<usize> {
-        view.find_run(&self.inputs[0]).filter(|_| self.inputs.iter().all(|run| view.find_run(run).is_some()))
-    }
-
-    /// Ends as soon as a repair has replaced a damaged input, so that the other inputs are free again.
-    async fn retry_merge(self) -> Result<()> {
-        let branch = &self.branch;
-        let is_discarded = || {
-            let has_failed =
-                matches!(branch.ledger.lock().merging_runs.get(&self.inputs[0].descriptor.directory), Some(Some(_)));
-            (has_failed && self.find_inputs(&branch.view.load()).is_none()).then_some(())
-        };
-        tokio::select! {
-            result = retry_operation(branch, "compaction", || self.execute_merge()) => result,
-            result = branch.wait_for_value(&branch.state_changed, is_discarded) => result,
-        }
-    }
-
-    /// Does nothing if a repair has replaced an input.
-    pub async fn execute_merge(&self) -> Result<()> {
-        let branch = &self.branch;
-        let result = branch.shard.report_corruption(branch.id, self.replace_inputs().await).await;
-        if let Err(error) = &result
-            && error.kind == ErrorKind::Corruption
+    /// Joins the levels that `plan_merge` selects, none of which may be reserved.
+    pub fn reserve_levels(
+        branch: &Arc<BranchState>,
+        mut plan_merge: impl FnMut(&View, &ObjectLedger) -> Option<MergePlan>,
+    ) -> Option<Self> {
         {
-            let entries = self.inputs.iter().map(|run| (run.descriptor.directory, Some(error.clone())));
-            branch.ledger.lock().merging_runs.extend(entries);
-            branch.state_changed.notify_waiters();
+            // `update_view` would wake the caller again.
+            let ledger = branch.ledger.lock();
+            plan_merge(&branch.view.load(), &ledger)?;
         }
-        result
+        branch.update_view(|view, ledger| {
+            let MergePlan { level_indexes, tier, ranges } = plan_merge(view, ledger)?;
+            let start_lsn = view.levels[level_indexes.start].start_lsn;
+            let end_lsn = view.levels[level_indexes.end - 1].end_lsn;
+            view.levels.splice(level_indexes, [Level { start_lsn, end_lsn, tier, unmerged_ranges: ranges }]);
+            assert!(ledger.reserved_levels.insert(start_lsn), "the level from LSN {start_lsn} has two merges");
+            Some(Self { branch: branch.clone(), start_lsn })
+        })
     }
 
-    async fn replace_inputs(&self) -> Result<()> {
-        let branch = &self.branch;
-        let node = &self.branch.shard.node;
-        let is_short = self.output_tier <= MAX_SHORT_MERGE_TIER;
-        let _permit = if is_short { &node.short_merge_permits } else { &node.long_merge_permits }.acquire().await;
-        if self.find_inputs(&branch.view.load()).is_none() {
-            return Ok(());
+    /// Runs the remaining jobs. Returns the error of a damaged object that they have left in place, if there is one.
+    pub async fn execute_merge(&self) -> Result<Option<Error>> {
+        let (branch, node) = (&self.branch, &self.branch.shard.node);
+        let level = branch.view.load().levels.iter().find(|level| level.start_lsn == self.start_lsn).cloned();
+        let level = level.expect("no other merge takes a reserved level");
+        let mut ranges = plan_jobs(branch, &level).await?.into_iter();
+        let mut jobs = FuturesUnordered::new();
+        let mut result = Ok(None);
+        loop {
+            let max_job_count = if branch.has_backlog() { node.max_job_count } else { node.paced_job_count };
+            // After a transient failure the next jobs would fail too, but those that are running may still publish.
+            if !result.as_ref().is_err_and(Error::is_retryable) {
+                let next_ranges = ranges.by_ref().take(max_job_count.saturating_sub(jobs.len()));
+                jobs.extend(next_ranges.map(|keys| execute_job(branch, &level, keys)));
+            }
+            let Some(job_result) = jobs.next().await else { return result };
+            branch.check_running()?;
+            result = result.and_then(|damage: Option<Error>| Ok(damage.or(job_result?)));
         }
-
-        let new_objects = NewObjects::new(branch);
-        let inputs = self.inputs.clone();
-        let tier = self.output_tier;
-        let retention = branch.view.load().retention.clone();
-        let output =
-            run_job(JobKind::Merge, &new_objects, move |job| merge_runs(job, &inputs, tier, &retention)).await?;
-        let output_objects = output.list_objects(&node.storage).await?;
-        let kept_names: HashSet<_> = output_objects.iter().map(|object| object.name).collect();
-        let mut objects = Vec::new();
-        for input in &self.inputs {
-            objects.extend(input.list_objects(&node.storage).await?);
-        }
-        objects.retain(|object| !kept_names.contains(&object.name));
-
-        branch.update_view(|view, ledger| {
-            let Some(first_index) = self.find_inputs(view) else { return };
-            view.runs.splice(first_index..first_index + self.inputs.len(), [output]);
-            view.manifest_number += 1;
-            ledger.adopt_objects(&output_objects);
-            let runs = self.inputs.iter().map(Arc::downgrade).collect();
-            ledger.obsolete_objects.push_back(ObsoleteObjects { manifest_number: view.manifest_number, runs, objects });
-            node.storage.metrics.merges.inc();
-        });
-        Ok(())
     }
 }
 
 impl Drop for ReservedMerge {
     fn drop(&mut self) {
-        let mut ledger = self.branch.ledger.lock();
-        for run in self.inputs.drain(..) {
-            ledger.merging_runs.remove(&run.descriptor.directory);
-        }
-        drop(ledger);
+        self.branch.ledger.lock().reserved_levels.remove(&self.start_lsn);
         self.branch.state_changed.notify_waiters();
     }
 }

@@ -70,9 +70,9 @@ async fn flush_layer(branch: &Arc<BranchState>, layer: &Arc<MemoryLayer>) -> Res
         let _permit = branch.shard.node.flush_permits.acquire().await;
         let input = layer.clone();
         // A rebuild does not use the spool, whose disk may be what failed.
-        let kind = if branch.rebuild_start_lsn.is_some() { JobKind::Foreground } else { JobKind::Flush };
+        let kind = if branch.rebuild_scope.is_some() { JobKind::Foreground } else { JobKind::Flush };
         let output = run_job(kind, &new_objects, move |job| write_memory_layer(job, &input)).await?;
-        objects = output.list_objects(branch.get_storage()).await?;
+        objects = output.list_cached_objects();
         run = Some(output);
         branch.get_storage().metrics.flushes.inc();
     }
@@ -80,7 +80,9 @@ async fn flush_layer(branch: &Arc<BranchState>, layer: &Arc<MemoryLayer>) -> Res
     wait_for_compaction(branch).await;
     branch.update_view(|view, ledger| {
         view.frozen_layers.remove(0);
-        view.runs.extend(run);
+        if let Some(run) = run {
+            view.push_run(run, 0);
+        }
         view.manifest_number += u64::from(view.runs.iter().all(|run| run.is_uploaded()));
         ledger.adopt_objects(&objects);
     });
@@ -88,8 +90,8 @@ async fn flush_layer(branch: &Arc<BranchState>, layer: &Arc<MemoryLayer>) -> Res
 }
 
 async fn wait_for_compaction(branch: &BranchState) {
-    let max_run_count = MAX_PENDING_MERGES * branch.get_tuning().fan_in;
-    let is_keeping_up = |view: &View| branch.ledger.lock().count_merging_runs(view, 1) <= max_run_count;
+    let is_keeping_up =
+        |view: &View| view.iterate_merging_levels().filter(|level| level.tier <= 2).count() <= MAX_PENDING_MERGES;
     if !is_keeping_up(&branch.view.load()) {
         branch.get_storage().metrics.compaction_waits.inc();
         drop(tokio::time::timeout(MAX_FLUSH_DELAY, branch.wait_for_view(is_keeping_up)).await);

@@ -1,18 +1,18 @@
 //! Tracks the objects of a branch that are not in its view: those before their first use, and those after their last.
 
-use std::collections::{HashMap, HashSet, VecDeque};
+use std::collections::{HashSet, VecDeque};
 use std::sync::{Arc, Weak};
 
-use branchline_types::{Error, Result};
+use branchline_types::{Lsn, Result};
 use bytes::Bytes;
 use parking_lot::Mutex;
 
 use crate::ManifestPointer;
+use crate::format::manifest::{Level, Snapshot};
 use crate::format::object_name::ObjectName;
 use crate::run::Run;
 use crate::state::BranchState;
 use crate::storage::StoredObject;
-use crate::view::View;
 
 /// Objects that can be deleted once `manifest_number` is published and backed up, and `runs` have no readers.
 #[derive(Clone)]
@@ -22,24 +22,26 @@ pub(super) struct ObsoleteObjects {
     pub objects: Vec<StoredObject>,
 }
 
+#[derive(Default)]
 pub(crate) struct ObjectLedger {
     /// The last manifest that is known to be published, and the `View::manifest_number` that it was built from.
     pub(super) pointer: Option<ManifestPointer>,
     pub(super) published_manifest_number: u64,
+    /// The snapshot that this manifest names.
+    pub(super) snapshot: Option<Arc<Snapshot>>,
     /// Objects that are being uploaded or wait for the end of their job.
     pub(super) new_objects: HashSet<ObjectName>,
     /// Deleted in order, because a reader of an earlier entry's run can use a layer that a later entry deletes.
     pub(super) obsolete_objects: VecDeque<ObsoleteObjects>,
-    /// The directories of the runs that are being merged, with the merge's error if it has found damaged data.
-    pub(super) merging_runs: HashMap<ObjectName, Option<Error>>,
-    /// The directory of the run that is being rebuilt. This ledger does not list the objects of that `Rebuild`.
-    pub(super) rebuilt_run: Option<ObjectName>,
+    /// The start LSNs of the levels that have a `ReservedMerge`.
+    pub(super) reserved_levels: HashSet<Lsn>,
+    /// This ledger does not list the objects of a `Rebuild`.
+    pub(super) is_rebuilding: bool,
 }
 
 impl ObjectLedger {
-    pub fn new(pointer: Option<ManifestPointer>) -> Self {
-        let (new_objects, obsolete_objects, merging_runs) = Default::default();
-        Self { pointer, published_manifest_number: 0, new_objects, obsolete_objects, merging_runs, rebuilt_run: None }
+    pub fn new(pointer: Option<ManifestPointer>, snapshot: Option<Arc<Snapshot>>) -> Self {
+        Self { pointer, snapshot, ..Self::default() }
     }
 
     pub fn get_pointer(&self) -> Option<&ManifestPointer> {
@@ -53,17 +55,13 @@ impl ObjectLedger {
         }
     }
 
-    pub fn count_merging_runs(&self, view: &View, max_tier: u8) -> usize {
-        view.runs.iter().filter(|run| run.descriptor.tier <= max_tier && self.is_merging(run)).count()
+    /// Tells whether a new merge may take `level` as an input.
+    pub(super) fn is_free(&self, level: &Level) -> bool {
+        !level.is_merging() && !self.reserved_levels.contains(&level.start_lsn)
     }
 
-    /// Tells whether a new merge may take `run` as an input.
-    pub(super) fn is_free(&self, run: &Run) -> bool {
-        !self.is_merging(run) && self.rebuilt_run != Some(run.descriptor.directory)
-    }
-
-    fn is_merging(&self, run: &Run) -> bool {
-        self.merging_runs.contains_key(&run.descriptor.directory)
+    pub(super) fn list_published_objects(&self) -> Result<Vec<ObjectName>> {
+        self.pointer.as_ref().map_or(Ok(Vec::new()), |pointer| pointer.list_objects(self.snapshot.as_deref()))
     }
 }
 

@@ -15,8 +15,11 @@ mod flush;
 mod ledger;
 mod orphans;
 mod publish;
+mod range_job;
 mod rebuild;
+mod replacement;
 mod replica;
+mod restoration;
 mod spooled_runs;
 
 use std::sync::Arc;
@@ -29,6 +32,7 @@ pub(crate) use self::compaction::MAX_TIER;
 pub use self::damage::Damage;
 pub(crate) use self::ledger::{NewObjects, ObjectLedger};
 pub use self::rebuild::Rebuild;
+pub(crate) use self::rebuild::RebuildScope;
 use crate::state::BranchState;
 
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(10);

@@ -9,15 +9,15 @@ use std::collections::HashSet;
 use std::sync::Arc;
 
 use branchline_types::{Error, Result};
-use futures::future::try_join_all;
 
 use crate::Branch;
 use crate::format::object_name::ObjectName;
-use crate::run::Run;
+use crate::run::{Run, visit_runs};
+use crate::run_set::RunSet;
 use crate::state::BranchState;
 
 impl Branch {
-    /// Lists all of the branch's objects, so call it rarely. Returns the number of objects that it deleted.
+    /// Lists the objects of this shard and of retired shards, so call it rarely. Returns the number of objects that it deleted.
     pub async fn remove_orphans(&self) -> Result<usize> {
         let branch = &self.state;
         let shard = &self.state.shard;
@@ -50,34 +50,33 @@ impl Branch {
     }
 }
 
-/// While a retired shard's objects remain, other shards' scans read this shard's directories from the object store. Only
-/// the owner can repair them, and its cached copies would hide the damage from it.
+/// While a retired shard's objects remain, other shards' scans read its directories from the object store. Only
+/// an owner can repair them, and its cached copies would hide the damage from it.
 async fn verify_stored_directories(branch: &BranchState) -> Result<()> {
-    let runs = branch.view.load().get_uploaded_runs().to_vec();
-    try_join_all(runs.iter().map(|run| run.read_stored_directory(branch.get_storage()))).await.map(drop)
+    let mut runs = branch.view.load().runs.to_vec();
+    runs.retain(|run| run.descriptor.directory.shard != branch.shard.id);
+    visit_runs(&runs, |run| run.read_stored_directory(branch.get_storage())).await
 }
 
 /// Returns `None` during a rebuild, whose objects are unknown.
 async fn collect_used_names(branch: &BranchState) -> Result<Option<HashSet<ObjectName>>> {
     let (mut names, runs) = {
         let ledger = branch.ledger.lock();
-        if ledger.rebuilt_run.is_some() {
+        if ledger.is_rebuilding {
             return Ok(None);
         }
         let mut names = ledger.new_objects.clone();
         names.extend(ledger.obsolete_objects.iter().flat_map(|entry| &entry.objects).map(|object| object.name));
-        if let Some(pointer) = &ledger.pointer {
-            names.extend(pointer.parse_object_name()?.list_manifest_objects());
-        }
+        names.extend(ledger.list_published_objects()?);
         (names, branch.view.load().runs.clone())
     };
-    names.extend(list_run_objects(branch, &runs).await?);
+    names.extend(list_run_names(branch, &runs).await?);
     Ok(Some(names))
 }
 
-async fn list_run_objects(branch: &BranchState, runs: &[Arc<Run>]) -> Result<Vec<ObjectName>> {
-    let objects = try_join_all(runs.iter().map(|run| run.list_objects(branch.get_storage()))).await?;
-    Ok(objects.into_iter().flatten().map(|object| object.name).collect())
+async fn list_run_names(branch: &BranchState, runs: &[Arc<Run>]) -> Result<Vec<ObjectName>> {
+    visit_runs(runs, |run| run.load_directory(branch.get_storage())).await?;
+    Ok(runs.iter().flat_map(|run| run.list_cached_objects()).map(|object| object.name).collect())
 }
 
 /// Selects the objects that a retired shard wrote and that no current shard's manifest names.
@@ -86,20 +85,23 @@ async fn select_retired_orphans(branch: &BranchState, mut names: Vec<ObjectName>
         return Ok(names);
     }
     let manifests = branch.shard.list_manifests(branch.id).await?;
-    names.retain(|name| !manifests.iter().any(|(shard, _)| *shard == name.shard));
+    let is_current = |id| manifests.iter().any(|(shard, _)| *shard == id);
+    names.retain(|name| !is_current(name.shard));
     for pointer in manifests.iter().filter_map(|(_, pointer)| pointer.as_ref()) {
         if names.is_empty() {
             break;
         }
         let list_manifest_objects = async {
-            let runs = branch.shard.read_manifest(branch.id, pointer).await?.runs;
-            let runs: Vec<_> = runs.into_iter().map(|descriptor| Run::new(branch.id, descriptor, None)).collect();
-            list_run_objects(branch, &runs).await
+            let mut manifest = branch.get_storage().read_manifest(branch.id, pointer, None).await?;
+            let mut names = pointer.list_objects(manifest.snapshot.as_deref())?;
+            // A merge keeps no layer of another shard, so a directory names only objects of the shard that wrote it.
+            manifest.runs.retain(|run| !is_current(run.directory.shard));
+            names.extend(list_run_names(branch, &RunSet::open_runs(branch.id, manifest.runs, &[])).await?);
+            Ok::<_, Error>(names)
         };
         // The manifest's owner may have replaced and deleted it meanwhile.
         let used_names = list_manifest_objects.await.map_err(Error::unavailable)?;
-        let used_names: HashSet<_> =
-            used_names.into_iter().chain(pointer.parse_object_name()?.list_manifest_objects()).collect();
+        let used_names = HashSet::<_>::from_iter(used_names);
         names.retain(|name| !used_names.contains(name));
     }
     Ok(names)

@@ -9,7 +9,8 @@ use futures::future::try_join_all;
 use super::ledger::ObsoleteObjects;
 use super::retry_operation;
 use crate::ManifestPointer;
-use crate::format::object_name::{ObjectKind, ObjectName};
+use crate::format::manifest::{Manifest, Snapshot, StoredManifest};
+use crate::format::object_name::ObjectKind;
 use crate::state::BranchState;
 use crate::storage::{Storage, StoredObject};
 
@@ -20,37 +21,60 @@ pub(super) async fn run_publications(branch: Arc<BranchState>) -> Result<()> {
     loop {
         branch.wait_for_view(|view| view.manifest_number > branch.ledger.lock().published_manifest_number).await?;
         let view = branch.view.load_full();
-        let manifest = view.build_manifest();
+        let mut manifest = view.build_manifest();
         let manifest_number = view.manifest_number;
         drop(view);
-        if branch.rebuild_start_lsn.is_some() {
+        if branch.rebuild_scope.is_some() {
             // A rebuild has no manifest that could name its replaced runs.
             branch.update_view(|_, ledger| ledger.published_manifest_number = manifest_number);
             continue;
         }
         let name = branch.shard.generate_object_name(ObjectKind::Manifest);
-        let names = name.list_manifest_objects();
-        let bytes = Storage::encode_record(name, &manifest)?;
-        // If the branch stops, the outcome of the publication is unknown, so the object must stay.
-        branch.ledger.lock().new_objects.extend(names);
-        let upload =
-            || try_join_all(names.map(|name| branch.get_storage().write_object(branch.id, name, bytes.clone())));
-        retry_operation(&branch, "manifest upload", upload).await?;
+        let (stored_manifest, new_snapshot) = select_snapshot(&branch, &mut manifest);
+        let mut records = vec![(name, Storage::encode_record(name, &stored_manifest)?)];
+        if let Some(snapshot) = new_snapshot {
+            records.push((snapshot.name, Storage::encode_record(snapshot.name, &*snapshot)?));
+        }
+        let copies: Vec<_> =
+            records.iter().flat_map(|(name, bytes)| name.list_copies().map(|name| (name, bytes.clone()))).collect();
+        // If the branch stops, the outcome of the publication is unknown, so the objects must stay.
+        branch.ledger.lock().new_objects.extend(copies.iter().map(|(name, _)| *name));
+        let write_object = |(name, bytes)| branch.get_storage().write_object(branch.id, name, bytes);
+        retry_operation(&branch, "manifest upload", || try_join_all(copies.clone().into_iter().map(write_object)))
+            .await?;
 
         let previous = branch.ledger.lock().pointer.clone();
         let next = ManifestPointer { object: name.get_path(branch.id).into(), durable_lsn: manifest.durable_lsn };
         let publish = || branch.shard.registry.publish_manifest(branch.id, previous.as_ref(), &next);
         retry_operation(&branch, "manifest publication", publish).await?;
 
-        let previous_name = previous.as_ref().map(ManifestPointer::parse_object_name).transpose()?;
-        let previous_names = previous_name.into_iter().flat_map(ObjectName::list_manifest_objects);
-        let objects = previous_names.map(|name| StoredObject { name, cacheable_bytes: 0 }).collect();
+        let names = next.list_objects(manifest.snapshot.as_deref())?;
+        let mut previous_names = branch.ledger.lock().list_published_objects()?;
+        previous_names.retain(|name| !names.contains(name));
+        let objects = previous_names.into_iter().map(|name| StoredObject { name, cacheable_bytes: 0 }).collect();
         branch.update_view(|_, ledger| {
             ledger.new_objects.retain(|name| !names.contains(name));
-            (ledger.pointer, ledger.published_manifest_number) = (Some(next), manifest_number);
+            (ledger.pointer, ledger.snapshot) = (Some(next), manifest.snapshot);
+            ledger.published_manifest_number = manifest_number;
             ledger.obsolete_objects.push_back(ObsoleteObjects { manifest_number, runs: Vec::new(), objects });
         });
     }
+}
+
+/// Sets the manifest's snapshot. Returns the difference from it, and the snapshot if it is new.
+fn select_snapshot(branch: &BranchState, manifest: &mut Manifest) -> (StoredManifest, Option<Arc<Snapshot>>) {
+    let max_change_count = branch.get_tuning().manifest_change_count.max(2 * manifest.runs.len().isqrt());
+    // A snapshot from before a split would keep the orphan scans reading the other shards' manifests.
+    let is_useful =
+        |snapshot: &Arc<Snapshot>| manifest.runs.len() > max_change_count && snapshot.name.shard == branch.shard.id;
+    manifest.snapshot = branch.ledger.lock().snapshot.clone().filter(is_useful);
+    let difference = manifest.subtract_snapshot();
+    if difference.count_changes() <= max_change_count {
+        return (difference, None);
+    }
+    let name = branch.shard.generate_object_name(ObjectKind::Snapshot);
+    manifest.snapshot = Some(Arc::new(Snapshot { name, runs: manifest.runs.clone() }));
+    (manifest.subtract_snapshot(), manifest.snapshot.clone())
 }
 
 pub(super) async fn run_deletions(branch: Arc<BranchState>) -> Result<()> {

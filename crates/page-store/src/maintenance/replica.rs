@@ -6,11 +6,11 @@
 use std::sync::Arc;
 
 use branchline_types::{Error, Result};
-use futures::future::try_join_all;
 
 use crate::Branch;
-use crate::format::manifest::{Manifest, RunDescriptor};
-use crate::run::Run;
+use crate::format::manifest::Manifest;
+use crate::run::visit_runs;
+use crate::run_set::RunSet;
 
 impl Branch {
     pub fn is_replica(&self) -> bool {
@@ -29,29 +29,27 @@ impl Branch {
         let Some(pointer) = pointer.filter(|pointer| branch.ledger.lock().get_pointer() != Some(pointer)) else {
             return Ok(());
         };
-        let Manifest { durable_lsn, retention, runs } = shard.read_manifest(branch.id, &pointer).await?;
+        let known_snapshot = branch.ledger.lock().snapshot.clone();
+        let Manifest { durable_lsn, retention, levels, runs, snapshot } =
+            branch.get_storage().read_manifest(branch.id, &pointer, known_snapshot).await?;
         let old_view = branch.view.load_full();
         if durable_lsn < old_view.adopted_lsn {
             let id = branch.id;
             let adopted_lsn = old_view.adopted_lsn;
             return Err(Error::fenced(format!("branch {id} went back from LSN {adopted_lsn} to {durable_lsn}")));
         }
-        let open_run = |descriptor: RunDescriptor| {
-            let old_run = old_view.runs.iter().find(|run| run.descriptor.directory == descriptor.directory);
-            old_run.cloned().unwrap_or_else(|| Run::new(branch.id, descriptor, None))
-        };
-        let runs: Vec<_> = runs.into_iter().map(open_run).collect();
-        try_join_all(runs.iter().map(|run| run.load_directory(branch.get_storage()))).await?;
+        let runs = RunSet::open_runs(branch.id, runs, &old_view.runs);
+        visit_runs(&runs, |run| run.load_directory(branch.get_storage())).await?;
         {
             let _writer = branch.writer_lock.lock();
             branch.update_view(|view, ledger| {
                 let next_layer = branch.create_memory_layer(view.get_last_lsn().max(durable_lsn));
                 view.frozen_layers.push(std::mem::replace(&mut view.active_layer, next_layer));
                 view.frozen_layers.retain(|layer| layer.get_end_lsn() > durable_lsn.max(layer.start_lsn));
-                view.runs = runs;
+                (view.runs, view.levels) = (Arc::new(runs), levels);
                 view.retention = Arc::new(retention);
                 view.adopted_lsn = durable_lsn;
-                ledger.pointer = Some(pointer);
+                (ledger.pointer, ledger.snapshot) = (Some(pointer), snapshot);
                 assert!(view.get_flushed_lsn() <= durable_lsn, "no source holds the changes after LSN {durable_lsn}");
             });
         }

@@ -78,7 +78,7 @@ async fn build_summary(branch: &BranchState) -> Result<AncestorSummary> {
     for (index, (ancestor, fork_lsn)) in (0..).zip(&ancestors) {
         let mut view = View::clone(&ancestor.view.load());
         check_lsn(ancestor.id, &view, *fork_lsn)?;
-        view.runs.retain(|run| run.descriptor.start_lsn < *fork_lsn);
+        view.runs = Arc::new(view.runs.iter().filter(|run| run.descriptor.start_lsn < *fork_lsn).cloned().collect());
         candidates.push((view.get_stored_bytes() + view.get_memory_bytes() as u64, index, view));
     }
     candidates.sort_unstable_by_key(|(byte_count, ..)| *byte_count);
@@ -119,7 +119,8 @@ async fn list_changes(storage: &Arc<Storage>, view: &View) -> Result<(HashSet<Ke
     let directories = try_join_all(view.runs.iter().map(|run| run.load_directory(storage))).await?;
     for (run, directory) in view.runs.iter().zip(directories) {
         ranges.extend(directory.deletions.get_deletions());
-        index_extents.extend(directory.partitions.iter().map(|partition| run.get_index_extent(directory, partition)));
+        let partitions = directory.find_overlapping_partitions(run.descriptor.keys);
+        index_extents.extend(partitions.map(|partition| run.get_index_extent(directory, partition)));
     }
     for index in storage.load_sections::<Index>(index_extents).await? {
         keys.extend((0..).map_while(|key_index| index.get_key(key_index)));

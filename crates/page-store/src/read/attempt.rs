@@ -138,6 +138,9 @@ impl<'a> Attempt<'a> {
         if lsn < branch.start_lsn {
             return stop_if(false);
         }
+        if branch.rebuild_scope.as_ref().is_some_and(|scope| lsn > scope.start_lsn && !scope.contains_key(self.key)) {
+            return Err(Error::refused(format!("the rebuild of branch {} does not store {:?}", branch.id, self.key)));
+        }
         let view = branch.view.load();
         if access == Access::Client && lsn > branch.start_lsn {
             check_lsn(branch.id, &view, lsn)?;
@@ -147,16 +150,16 @@ impl<'a> Attempt<'a> {
             (self.own_cache_id, self.own_cached_value) = (Some(view.cache_id), cached.clone());
         }
         let Some(cached) = cached.filter(|cached| cached.version.lsn <= lsn) else {
-            return self.visit_view(branch.id, &view, lsn);
+            return self.visit_view(branch, &view, lsn);
         };
         let valid_lsn = cached.get_valid_lsn();
         if valid_lsn < lsn {
             // After an LSN that is not retained, cleanup may have dropped a deletion together with what it hid.
             if valid_lsn > branch.start_lsn && !view.retention.is_retained(valid_lsn) {
-                return self.visit_view(branch.id, &view, lsn);
+                return self.visit_view(branch, &view, lsn);
             }
             self.min_lsn = valid_lsn + 1;
-            if self.visit_view(branch.id, &view, lsn)?.is_break() {
+            if self.visit_view(branch, &view, lsn)?.is_break() {
                 return stop_if(true);
             }
         }
@@ -165,20 +168,21 @@ impl<'a> Attempt<'a> {
         stop_if(true)
     }
 
-    fn visit_view(&mut self, branch: BranchId, view: &View, lsn: Lsn) -> Step {
+    fn visit_view(&mut self, branch: &BranchState, view: &View, lsn: Lsn) -> Step {
         let min_lsn = self.min_lsn;
         self.min_lsn = min_lsn.max(view.adopted_lsn + 1);
         for layer in view.iterate_memory_layers().rev().filter(|layer| layer.start_lsn < lsn) {
             let deletion_lsn = self.find_deletion(&layer.lock_deletions(), lsn);
             let step =
-                layer.visit_history(self.key, lsn, |history| self.visit_history(branch, history, deletion_lsn, lsn));
+                layer.visit_history(self.key, lsn, |history| self.visit_history(branch.id, history, deletion_lsn, lsn));
             if step?.is_break() {
                 return stop_if(true);
             }
         }
         self.min_lsn = min_lsn;
-        let runs = view.runs.iter().rev().take_while(|run| run.descriptor.end_lsn >= min_lsn);
+        let runs = view.runs.iterate_key_runs(self.key).take_while(|run| run.descriptor.end_lsn >= min_lsn);
         for run in runs.filter(|run| run.descriptor.start_lsn < lsn) {
+            let lsn = branch.rebuild_scope.as_ref().map_or(Ok(lsn), |scope| scope.limit_lsn(run, lsn))?;
             if self.visit_run(run, lsn)?.is_break() {
                 return stop_if(true);
             }
@@ -199,7 +203,7 @@ impl<'a> Attempt<'a> {
         };
         let deletion_lsn = self.find_deletion(&directory.deletions, lsn);
         let Some(partition) = directory.find_partition(self.key, lsn) else { return stop_if(deletion_lsn.is_some()) };
-        let Some(index) = self.fetches.indexes.find_section(storage, run.get_index_extent(directory, partition)) else {
+        let Some(index) = self.fetches.find_index(storage, run, directory, partition) else {
             self.record_miss(run, Progress::MissingIndex);
             return stop_if(deletion_lsn.is_some());
         };

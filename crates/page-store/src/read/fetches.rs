@@ -9,6 +9,7 @@ use futures::future::join_all;
 
 use super::ReadClass;
 use crate::format::block::Block;
+use crate::format::directory::{Directory, Partition};
 use crate::format::index::Index;
 use crate::format::section::SectionAddress;
 use crate::run::Run;
@@ -57,7 +58,7 @@ impl<T: LayerSection> SectionSet<T> {
     }
 
     /// Returns the outcome for each section.
-    async fn fetch_missing(&mut self, storage: &Arc<Storage>, class: ReadClass) -> Vec<Result<()>> {
+    async fn fetch_missing(&mut self, storage: &Arc<Storage>, class: ReadClass) -> Vec<(Extent, Result<()>)> {
         let mut extents = std::mem::take(&mut self.missing);
         if extents.is_empty() {
             return Vec::new();
@@ -65,15 +66,18 @@ impl<T: LayerSection> SectionSet<T> {
         extents.sort_unstable_by_key(|extent| (extent.object.id, extent.range.start));
         extents.dedup_by_key(|extent| extent.get_address());
         let sections = storage.fetch_sections::<T>(&extents, class).await;
-        let keep_section = |(extent, section): (&Extent, Result<Arc<T>>)| {
-            let section = section?;
-            if self.fills_cache {
-                storage.cache_section(extent.get_address(), section.clone());
-            }
-            self.fetched.get_or_insert_default().insert(extent.get_address(), section);
-            Ok(())
+        let keep_section = |(extent, section): (Extent, Result<Arc<T>>)| {
+            let result = section.map(|section| self.keep_section(storage, &extent, section));
+            (extent, result)
         };
-        extents.iter().zip(sections).map(keep_section).collect()
+        extents.into_iter().zip(sections).map(keep_section).collect()
+    }
+
+    fn keep_section(&mut self, storage: &Storage, extent: &Extent, section: Arc<T>) {
+        if self.fills_cache {
+            storage.cache_section(extent.get_address(), section.clone());
+        }
+        self.fetched.get_or_insert_default().insert(extent.get_address(), section);
     }
 }
 
@@ -83,7 +87,9 @@ pub(super) struct Fetches {
     runs: Vec<Arc<Run>>,
     /// Those that miss their directory.
     unloaded_runs: Vec<Arc<Run>>,
-    pub indexes: SectionSet<Index>,
+    indexes: SectionSet<Index>,
+    /// The copy of each missing index.
+    index_copies: Option<HashMap<SectionAddress, Option<Extent>>>,
     pub blocks: SectionSet<Block>,
 }
 
@@ -96,7 +102,14 @@ fn insert_run(runs: &mut Vec<Arc<Run>>, run: &Arc<Run>) {
 impl Fetches {
     pub fn new(class: ReadClass) -> Self {
         let blocks = SectionSet::new(class == ReadClass::Demand);
-        Self { class, runs: Vec::new(), unloaded_runs: Vec::new(), indexes: SectionSet::new(true), blocks }
+        Self {
+            class,
+            runs: Vec::new(),
+            unloaded_runs: Vec::new(),
+            indexes: SectionSet::new(true),
+            index_copies: None,
+            blocks,
+        }
     }
 
     pub fn hold_run(&mut self, run: &Arc<Run>) {
@@ -105,6 +118,34 @@ impl Fetches {
 
     pub fn request_directory(&mut self, run: &Arc<Run>) {
         insert_run(&mut self.unloaded_runs, run);
+    }
+
+    /// Like `SectionSet::find_section`, but it also finds the index's copy in the disk cache.
+    #[inline]
+    pub fn find_index(
+        &mut self,
+        storage: &Storage,
+        run: &Run,
+        directory: &Directory,
+        partition: &Partition,
+    ) -> Option<Arc<Index>> {
+        let extent = run.get_index_extent(directory, partition);
+        self.indexes.find_section(storage, extent.clone()).or_else(|| {
+            let copy = run.locate_index_copy(directory, partition);
+            let bytes = copy.as_ref().and_then(|copy| storage.read_disk_extent(copy));
+            let index = bytes.and_then(|bytes| self.decode_index_copy(storage, &extent, &bytes));
+            match index {
+                Some(_) => drop(self.indexes.missing.pop()),
+                None => drop(self.index_copies.get_or_insert_default().insert(extent.get_address(), copy)),
+            }
+            index
+        })
+    }
+
+    fn decode_index_copy(&mut self, storage: &Storage, extent: &Extent, bytes: &[u8]) -> Option<Arc<Index>> {
+        let index = Arc::<Index>::new(storage.decode_extent(extent, bytes).ok()?);
+        self.indexes.keep_section(storage, extent, index.clone());
+        Some(index)
     }
 
     pub async fn fetch_missing(&mut self, state: &BranchState) -> Result<()> {
@@ -117,8 +158,21 @@ impl Fetches {
             self.indexes.fetch_missing(storage, self.class),
             self.blocks.fetch_missing(storage, self.class)
         );
-        let results: Vec<_> =
-            directories.into_iter().map(|result| result.map(drop)).chain(indexes).chain(blocks).collect();
+        let mut results: Vec<_> = directories.into_iter().map(|result| result.map(drop)).collect();
+        let index_copies = self.index_copies.take().unwrap_or_default();
+        for (extent, result) in indexes {
+            if result.as_ref().is_err_and(|error| error.kind == ErrorKind::Corruption)
+                && let Some(Some(copy)) = index_copies.get(&extent.get_address())
+            {
+                match storage.read_stored_extent(copy).await {
+                    Ok(bytes) => results.extend(self.decode_index_copy(storage, &extent, &bytes).map(|_| Ok(()))),
+                    Err(error) if error.kind == ErrorKind::Corruption => {}
+                    Err(error) => return Err(error),
+                }
+            }
+            results.push(result);
+        }
+        results.extend(blocks.into_iter().map(|(_, result)| result));
         let has_progress = results.iter().any(Result::is_ok);
         let errors = results.into_iter().filter_map(Result::err);
         let mut result = errors.min_by_key(|error| error.kind != ErrorKind::Corruption).map_or(Ok(()), Err);

@@ -94,10 +94,11 @@ impl<'a> Cleaner<'a> {
         self.held_changes.clear();
         Ok(())
     }
+}
 
-    pub fn collect_needed_deletions(&self) -> DeletionSet {
-        let first_retained_lsn = self.retention.find_next_retained_lsn(Lsn::ZERO);
-        let deletions = self.deletions.get_deletions().iter().copied();
-        deletions.filter(|deletion| !self.is_oldest || deletion.lsn > first_retained_lsn).collect()
-    }
+/// Returns the range deletions that the output keeps.
+pub(super) fn select_needed_deletions(deletions: &DeletionSet, retention: &Retention, is_oldest: bool) -> DeletionSet {
+    let first_retained_lsn = retention.find_next_retained_lsn(Lsn::ZERO);
+    let deletions = deletions.get_deletions().iter().copied();
+    deletions.filter(|deletion| !is_oldest || deletion.lsn > first_retained_lsn).collect()
 }

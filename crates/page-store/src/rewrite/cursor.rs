@@ -13,6 +13,7 @@ use super::job::{convert_join_error, retry_request};
 use crate::format::block::Block;
 use crate::format::history::HistorySegment;
 use crate::format::index::Index;
+use crate::key_range::KeyRange;
 use crate::storage::{Extent, Storage};
 
 const REQUEST_BYTES: u32 = 2 << 20;
@@ -38,6 +39,24 @@ impl Source {
         });
         async { task.await.map_err(convert_join_error)? }
     }
+
+    /// Returns the index, and its section.
+    pub(super) fn read_index(
+        self,
+        storage: &Arc<Storage>,
+        extent: Extent,
+    ) -> impl Future<Output = Result<(Index, Bytes)>> + use<> {
+        let (read, storage) = (self.spawn_read(storage, &extent), storage.clone());
+        async move {
+            let bytes = read.await?;
+            if let Ok(index) = storage.decode_extent(&extent, &bytes) {
+                return Ok((index, bytes));
+            }
+            // The bytes may have come from a damaged disk cache.
+            let bytes = Self::ObjectStore.spawn_read(&storage, &extent).await?;
+            Ok((storage.decode_extent(&extent, &bytes)?, bytes))
+        }
+    }
 }
 
 /// Consecutive blocks of one partition, which one request reads.
@@ -47,9 +66,9 @@ struct BlockGroup {
     extent: Extent,
 }
 
-fn group_blocks(index: Arc<Index>, index_extent: &Extent) -> Vec<Result<BlockGroup>> {
+fn group_blocks(index: Arc<Index>, index_extent: &Extent, keys: KeyRange) -> Vec<Result<BlockGroup>> {
     let mut groups: Vec<BlockGroup> = Vec::new();
-    for block_index in 0..index.get_block_count() {
+    for block_index in index.find_blocks(keys) {
         let range = index.get_block_range(block_index);
         match groups.last_mut().filter(|group| range.end - group.extent.range.start <= REQUEST_BYTES) {
             Some(group) => (group.block_indexes.end, group.extent.range.end) = (block_index + 1, range.end),
@@ -80,23 +99,14 @@ pub(crate) struct RunCursor<'a> {
 }
 
 impl<'a> RunCursor<'a> {
-    /// Covers the partitions with the given indexes. Call `advance_cursor` to reach the first entry.
-    pub fn new(job: &'a Job, index_extents: Vec<Extent>, source: Source) -> Self {
+    /// Covers the blocks that can hold `keys`, in the partitions with the given indexes. Those blocks can hold other keys
+    /// too. Call `advance_cursor` to reach the first entry.
+    pub fn new(job: &'a Job, index_extents: Vec<Extent>, keys: KeyRange, source: Source) -> Self {
         let index_storage = job.branch.get_storage().clone();
         let block_storage = job.branch.get_storage().clone();
         let read_index = move |extent: Extent| {
-            let read = source.spawn_read(&index_storage, &extent);
-            let storage = index_storage.clone();
-            async move {
-                let index = match storage.decode_extent(&extent, &read.await?) {
-                    Ok(index) => index,
-                    // The bytes may have come from a damaged disk cache.
-                    Err(_) => {
-                        storage.decode_extent(&extent, &Source::ObjectStore.spawn_read(&storage, &extent).await?)?
-                    }
-                };
-                Ok(stream::iter(group_blocks(Arc::new(index), &extent)))
-            }
+            let read = source.read_index(&index_storage, extent.clone());
+            async move { Ok(stream::iter(group_blocks(Arc::new(read.await?.0), &extent, keys))) }
         };
         let read_group = move |group: BlockGroup| {
             let read = source.spawn_read(&block_storage, &group.extent);

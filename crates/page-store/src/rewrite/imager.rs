@@ -3,6 +3,7 @@
 use branchline_types::{Error, Key, Lsn, Result};
 use foldhash::HashMap;
 
+use super::history_check::HistoryTrace;
 use super::{Job, JobKind, RunWriter};
 use crate::CachedRead;
 use crate::deletions::DeletionSet;
@@ -23,6 +24,7 @@ enum Origin {
 pub(super) struct Imager<'a> {
     job: &'a Job,
     writer: RunWriter<'a>,
+    pub output_trace: HistoryTrace<'a>,
     deletions: &'a DeletionSet,
     threshold: usize,
     is_carrying_costs: bool,
@@ -42,12 +44,18 @@ pub(super) struct Imager<'a> {
 }
 
 impl<'a> Imager<'a> {
-    pub fn new(job: &'a Job, writer: RunWriter<'a>, deletions: &'a DeletionSet) -> Self {
+    pub fn new(
+        job: &'a Job,
+        writer: RunWriter<'a>,
+        deletions: &'a DeletionSet,
+        output_trace: HistoryTrace<'a>,
+    ) -> Self {
         // Where two runs meet, two chains below the threshold join. Twice the threshold adds no image there.
         let threshold = 2 * job.branch.get_tuning().image_threshold_bytes;
         Self {
             job,
             writer,
+            output_trace,
             deletions,
             threshold,
             is_carrying_costs: false,
@@ -132,6 +140,7 @@ impl<'a> Imager<'a> {
     pub fn start_key(&mut self, key: Key, carried_cost: usize) {
         self.finish_key();
         self.key = Some(key);
+        self.output_trace.start_key(&key);
         self.deletion_lsns = self.deletions.get_deletion_lsns(&key);
         self.reset_chain(self.threshold);
         (self.origin, self.cost) = (Origin::EarlierRuns, carried_cost);
@@ -160,6 +169,7 @@ impl<'a> Imager<'a> {
         } else {
             self.cost += change.get_replay_cost();
         }
+        let mut output = change;
         if self.origin != Origin::Unknown {
             self.unapplied_changes.push_change(change);
             if self.cost > self.max_cost && self.materialize_value(&key)? {
@@ -167,11 +177,12 @@ impl<'a> Imager<'a> {
                 if self.cost > self.max_cost {
                     self.cost = 0;
                     self.job.branch.get_storage().metrics.created_images.inc();
-                    return self.writer.push_change(&key, Change::for_image(change.lsn, &self.value));
+                    output = Change::for_image(change.lsn, &self.value);
                 }
             }
         }
-        self.writer.push_change(&key, change)
+        self.output_trace.record_change(output.lsn, output.kind);
+        self.writer.push_change(&key, output)
     }
 
     /// Brings `value` up to the last change. Returns false if that failed.

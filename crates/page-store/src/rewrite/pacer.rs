@@ -53,10 +53,14 @@ impl BranchState {
     /// True if changes arrive faster than paced jobs store or merge them. Pacing must never slow ingest.
     pub(crate) fn has_backlog(&self) -> bool {
         let view = self.view.load();
-        let count_runs = |tier| view.runs.iter().filter(|run| run.descriptor.tier == tier).count();
+        let count_merges = |tier| {
+            // The oldest level can be a fold, which takes hours without delaying another merge.
+            let levels = view.levels.iter().skip(usize::from(tier == MAX_TIER));
+            levels.filter(|level| level.tier == tier && level.is_merging()).count()
+        };
         view.frozen_layers.len() + view.runs.len() - view.get_uploaded_runs().len() > 1
             || self.shard.node.memory_budget.should_flush_early(view.get_memory_bytes())
-            || (0..MAX_TIER).any(|tier| count_runs(tier) >= 2 * self.get_tuning().fan_in)
+            || (1..=MAX_TIER).any(|tier| count_merges(tier) >= 2)
     }
 }
 

@@ -5,34 +5,53 @@ use std::sync::Arc;
 
 use branchline_types::{Key, Lsn, Result};
 use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, stream};
 
-use super::Job;
 use super::uploads::Uploads;
+use super::{Job, Source};
 use crate::deletions::DeletionSet;
 use crate::format::block::BlockBuilder;
-use crate::format::directory::{Directory, Layer, Partition};
+use crate::format::directory::{Directory, IndexCopy, Layer, Partition};
 use crate::format::history::{Change, ChangeKind, HistoryBuffer};
 use crate::format::index::IndexBuilder;
 use crate::format::manifest::RunDescriptor;
 use crate::format::object_name::{ObjectKind, ObjectName};
 use crate::format::section::{Codec, SectionAddress, append_record, append_section};
+use crate::key_range::KeyRange;
 use crate::run::Run;
-use crate::storage::{Storage, StoredObject};
+use crate::storage::{Extent, Storage, StoredObject};
 
 /// These keep an index near 64 kB in memory, and the directory of a 2.5 TB run near 2 MB.
 const MAX_PARTITION_KEYS: usize = 16_384;
 const MAX_PARTITION_BLOCKS: usize = 8192;
+const MAX_CONCURRENT_INDEX_READS: usize = 32;
 /// A small run uses layers of down to this fraction of `Tuning::layer_bytes`, so that its uploads are parallel too.
 pub(super) const MIN_LAYER_FRACTION: usize = 16;
+/// Locating an index in its copy visits the earlier ones.
+const MAX_COPIED_INDEXES: usize = 128;
 
 #[derive(Clone, Copy)]
 pub(crate) struct RunPlan {
+    pub keys: KeyRange,
     pub start_lsn: Lsn,
     pub end_lsn: Lsn,
     pub tier: u8,
-    /// An estimate of the run's size.
+    /// An estimate of the size of the run's level.
     pub input_bytes: u64,
+    pub cleaned_lsn: Lsn,
     pub cleaned_pin_count: Option<usize>,
+}
+
+impl RunPlan {
+    pub fn new(start_lsn: Lsn, end_lsn: Lsn, tier: u8, input_bytes: u64) -> Self {
+        let (cleaned_lsn, cleaned_pin_count) = Default::default();
+        Self { keys: KeyRange::ALL, start_lsn, end_lsn, tier, input_bytes, cleaned_lsn, cleaned_pin_count }
+    }
+
+    /// True if no earlier run or ancestor exists.
+    pub fn is_oldest(&self) -> bool {
+        self.start_lsn == Lsn::ZERO
+    }
 }
 
 struct OpenLayer {
@@ -62,6 +81,8 @@ pub(crate) struct RunWriter<'a> {
     /// The open partition, whose `index_range` is not yet set, and its index.
     partition: Option<Partition>,
     index: IndexBuilder,
+    /// The indexes of the layers that no stored copy covers yet.
+    index_sections: Vec<Bytes>,
     block: BlockBuilder,
     /// The last key's changes in the open block.
     history: HistoryBuffer,
@@ -85,6 +106,7 @@ impl<'a> RunWriter<'a> {
             layer: OpenLayer::new(job),
             partition: None,
             index: IndexBuilder::default(),
+            index_sections: Vec::new(),
             block: BlockBuilder::default(),
             history: HistoryBuffer::default(),
             last_key: None,
@@ -94,9 +116,56 @@ impl<'a> RunWriter<'a> {
     }
 
     /// Makes existing layers part of the run. Call it first, and push no key that is within one of their partitions.
-    pub fn reuse_layers(&mut self, layers: Vec<Layer>, mut partitions: Vec<Partition>) {
-        partitions.sort_by_key(|partition| partition.first_key);
-        (self.directory.layers, self.reused_partitions) = (layers, partitions.into());
+    ///
+    /// It reads their indexes, so it fails for a lost layer, whose rebuild would need more WAL after the merge.
+    pub fn reuse_layers(&mut self, layers: Vec<(Layer, Vec<Partition>)>) -> Result<()> {
+        let (branch, storage) = (self.job.branch.id, self.job.branch.get_storage());
+        let extents = layers.iter().flat_map(|(layer, partitions)| {
+            partitions.iter().map(move |partition| Extent {
+                branch,
+                object: layer.name,
+                range: partition.index_range.clone(),
+            })
+        });
+        let reads = stream::iter(extents).map(|extent| Source::Nearest.read_index(storage, extent));
+        let mut indexes = reads.buffered(MAX_CONCURRENT_INDEX_READS);
+        for (layer, partitions) in &layers {
+            let layer_index = self.directory.layers.len() as u32;
+            for partition in partitions {
+                let (_, section) = self.job.block_on(indexes.try_next())?.expect("each partition has an index");
+                self.index_sections.push(section);
+                self.reused_partitions.push_back(Partition { layer_index, ..partition.clone() });
+            }
+            self.add_layer(*layer)?;
+        }
+        self.reused_partitions.make_contiguous().sort_by_key(|partition| partition.first_key);
+        Ok(())
+    }
+
+    fn add_layer(&mut self, layer: Layer) -> Result<()> {
+        self.directory.layers.push(layer);
+        if self.index_sections.len() >= MAX_COPIED_INDEXES {
+            self.close_index_copy()?;
+        }
+        Ok(())
+    }
+
+    fn close_index_copy(&mut self) -> Result<()> {
+        let bytes = Bytes::from(std::mem::take(&mut self.index_sections).concat());
+        if bytes.is_empty() {
+            return Ok(());
+        }
+        let name = self.job.branch.shard.generate_object_name(ObjectKind::IndexCopy);
+        let first_index = self.directory.index_copies.last().map_or(0, |copy| copy.layer_indexes.end);
+        let copy = IndexCopy {
+            name,
+            layer_indexes: first_index..self.directory.layers.len() as u32,
+            byte_count: bytes.len() as u32,
+        };
+        self.uploads.start_upload((&copy).into(), bytes.clone())?;
+        self.job.branch.get_storage().cache_chunks(name.id, 0, &bytes);
+        self.directory.index_copies.push(copy);
+        Ok(())
     }
 
     /// Changes must arrive in (key, LSN) order.
@@ -205,6 +274,7 @@ impl<'a> RunWriter<'a> {
         let offset = self.layer.bytes.len() as u32;
         append_record(&mut self.layer.bytes, object_id, &index)?;
         self.directory.partitions.push(Partition { index_range: offset..self.layer.bytes.len() as u32, ..partition });
+        self.index_sections.push(Bytes::copy_from_slice(&self.layer.bytes[offset as usize..]));
         let index = Arc::new(index.build_index(offset)?);
         self.job.branch.get_storage().cache_section(SectionAddress { object_id, offset }, index);
         Ok(())
@@ -220,33 +290,34 @@ impl<'a> RunWriter<'a> {
         let byte_count = bytes.len() as u32;
         let superseded_bytes =
             (superseded_bytes.min(change_bytes) * u64::from(byte_count)).div_ceil(change_bytes) as u32;
-        self.directory.layers.push(Layer { name, byte_count, superseded_bytes });
         let bytes = Bytes::from(bytes);
         self.uploads.start_upload(StoredObject { name, cacheable_bytes: byte_count }, bytes.clone())?;
         let storage = self.job.branch.get_storage();
         if storage.is_worth_caching(self.plan.input_bytes) {
             storage.cache_chunks(name.id, 0, &bytes);
         }
-        Ok(())
+        self.add_layer(Layer { name, byte_count, superseded_bytes })
     }
 
     /// Returns when all of the run's objects are stored.
     pub fn finish_run(mut self, deletions: DeletionSet) -> Result<Arc<Run>> {
         self.close_layer()?;
+        self.close_index_copy()?;
         self.directory.partitions.extend(self.reused_partitions.drain(..));
         self.directory.deletions = deletions;
         let name = self.job.branch.shard.generate_object_name(ObjectKind::Directory);
         self.uploads
             .start_upload(StoredObject { name, cacheable_bytes: 0 }, Storage::encode_record(name, &self.directory)?)?;
         let spooled_objects = self.uploads.finish_uploads()?;
-        let RunPlan { start_lsn, end_lsn, tier, cleaned_pin_count, .. } = self.plan;
+        let RunPlan { keys, start_lsn, end_lsn, cleaned_lsn, cleaned_pin_count, .. } = self.plan;
         let byte_count = self.directory.layers.iter().map(|layer| u64::from(layer.byte_count)).sum();
         let superseded_bytes = self.directory.layers.iter().map(|layer| u64::from(layer.superseded_bytes)).sum();
         let descriptor = RunDescriptor {
             directory: name,
+            keys,
             start_lsn,
             end_lsn,
-            tier,
+            cleaned_lsn,
             byte_count,
             superseded_bytes,
             cleaned_pin_count,

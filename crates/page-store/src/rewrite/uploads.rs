@@ -11,6 +11,7 @@ use tokio::time::timeout;
 
 use super::job::{MAX_FLUSH_STALL, convert_join_error, retry_request};
 use super::{Job, JobKind};
+use crate::format::object_name::ObjectKind;
 use crate::maintenance::NewObjects;
 use crate::storage::{SpooledObject, StoredObject};
 
@@ -64,8 +65,8 @@ impl<'a> Uploads<'a> {
         let prefers_spool = job.kind == JobKind::Flush
             && (!self.spooled_objects.is_empty() || branch.view.load().runs.iter().any(|run| !run.is_uploaded()));
         let pacer = match job.kind {
-            // Directories are small, and the job's result waits for them.
-            _ if prefers_spool || object.cacheable_bytes == 0 => None,
+            // Directories and index copies are small, and the job's result waits for them.
+            _ if prefers_spool || object.name.kind != ObjectKind::Layer => None,
             JobKind::Flush => Some(&node.flush_pacer),
             JobKind::Merge => Some(&node.merge_pacer),
             JobKind::Foreground => None,

@@ -5,7 +5,7 @@ mod fetch;
 mod memory_cache;
 mod spool;
 
-use std::collections::HashSet;
+use std::collections::{BTreeSet, HashSet};
 use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -17,7 +17,6 @@ use futures::{StreamExt, TryStreamExt, stream};
 use object_store::path::Path;
 use object_store::{GetOptions, ObjectStore, ObjectStoreExt};
 use serde::Serialize;
-use serde::de::DeserializeOwned;
 use tokio::runtime::Handle;
 
 pub(crate) use self::disk_cache::CHUNK_BYTES;
@@ -27,16 +26,20 @@ pub(crate) use self::memory_cache::{LayerSection, Weighted};
 use self::memory_cache::{MemoryCache, create_memory_cache};
 pub(crate) use self::spool::SpooledObject;
 use self::spool::{Spool, read_file_range};
-use crate::Config;
 use crate::config::MEGABYTE;
 use crate::format::block::Block;
 use crate::format::index::Index;
+use crate::format::manifest::{Manifest, Snapshot};
 use crate::format::object_name::{ObjectName, get_layer_prefix};
-use crate::format::section::{SectionAddress, append_record, decode_record, decode_section};
+use crate::format::section::{SectionAddress, StoredRecord, append_record, decode_section};
+use crate::manifest_reader::read_manifest;
 use crate::metrics::Metrics;
 use crate::read::{CachedValue, ValueKey};
+use crate::{Config, ManifestPointer};
 
 const MAX_SUSPECT_OBJECTS: usize = 16_384;
+/// One page of a listing. After that many names of other shards, a request for the next shard costs no more.
+const MAX_SKIPPED_NAMES: usize = 1000;
 
 /// A byte range of a layer.
 #[derive(Clone, Debug)]
@@ -172,6 +175,12 @@ impl Storage {
         result.inspect_err(|error| self.record_damage(extent.object, error))
     }
 
+    /// Returns `None` if the bucket has no more than `version_index` versions of the object.
+    pub async fn read_object_version(&self, path: &Path, version_index: usize) -> Result<Option<Bytes>> {
+        self.metrics.object_reads.inc();
+        branchline_objects::read_object_version(&*self.objects, path, version_index).await
+    }
+
     /// Reads an extent that is needed once: it uses the disk cache, but does not fill it.
     pub async fn read_transient_extent(self: &Arc<Self>, extent: &Extent) -> Result<Bytes> {
         let storage = self.clone();
@@ -183,15 +192,21 @@ impl Storage {
         }
     }
 
-    /// Reads a manifest or a run directory.
-    pub async fn read_record<T: DeserializeOwned>(&self, branch: BranchId, name: ObjectName) -> Result<T> {
+    pub async fn read_manifest(
+        &self,
+        branch: BranchId,
+        pointer: &ManifestPointer,
+        known_snapshot: Option<Arc<Snapshot>>,
+    ) -> Result<Manifest> {
+        read_manifest(branch, pointer, known_snapshot, |path| async move { self.read_object(&path, None).await }).await
+    }
+
+    pub async fn read_record<T: StoredRecord>(&self, branch: BranchId, name: ObjectName) -> Result<T> {
         Self::decode_record_object(branch, name, &self.read_object(&name.get_path(branch), None).await?)
     }
 
-    pub fn decode_record_object<T: DeserializeOwned>(branch: BranchId, name: ObjectName, bytes: &[u8]) -> Result<T> {
-        decode_section(SectionAddress { object_id: name.id, offset: 0 }, bytes)
-            .and_then(|contents| decode_record(&contents))
-            .map_err(|error| error.add_context(name.get_path(branch)))
+    pub fn decode_record_object<T: StoredRecord>(branch: BranchId, name: ObjectName, bytes: &[u8]) -> Result<T> {
+        T::decode_object(name.id, bytes).map_err(|error| error.add_context(name.get_path(branch)))
     }
 
     pub fn encode_record(name: ObjectName, record: &impl Serialize) -> Result<Bytes> {
@@ -236,7 +251,8 @@ impl Storage {
 
     /// Succeeds for objects that are already absent.
     pub async fn delete_objects(&self, branch: BranchId, names: Vec<ObjectName>) -> Result<()> {
-        let paths = stream::iter(names).map(move |name| Ok(name.get_path(branch)));
+        // MinIO's reply to a request that names an object twice cannot be parsed.
+        let paths = stream::iter(BTreeSet::from_iter(names)).map(move |name| Ok(name.get_path(branch)));
         let mut results = self.objects.delete_stream(paths.boxed());
         while let Some(result) = results.next().await {
             match result {
@@ -249,11 +265,22 @@ impl Storage {
 
     /// Lists the branch's objects, of all shards but `skipped_shards`. It skips names that this release does not write.
     pub async fn list_objects(&self, branch: BranchId, skipped_shards: &HashSet<ShardId>) -> Result<Vec<ObjectName>> {
-        (self.objects.list(Some(&get_layer_prefix(branch))))
-            .try_filter_map(|object| std::future::ready(Ok(ObjectName::parse_path(object.location.as_ref()))))
-            .try_filter(|name| std::future::ready(!skipped_shards.contains(&name.shard)))
-            .try_collect()
-            .await
-            .map_err(Error::unavailable)
+        let prefix = get_layer_prefix(branch);
+        let mut listing = self.objects.list(Some(&prefix));
+        let (mut names, mut skipped_count) = (Vec::new(), 0);
+        while let Some(object) = listing.try_next().await.map_err(Error::unavailable)? {
+            let Some(name) = ObjectName::parse_path(object.location.as_ref()) else { continue };
+            if !skipped_shards.contains(&name.shard) {
+                names.push(name);
+                continue;
+            }
+            skipped_count += 1;
+            if skipped_count == MAX_SKIPPED_NAMES {
+                // Listings ascend, and this offset follows exactly the names that start with `SHARD-`.
+                listing = self.objects.list_with_offset(Some(&prefix), &format!("{prefix}/{}.", name.shard).into());
+                skipped_count = 0;
+            }
+        }
+        Ok(names)
     }
 }

@@ -74,7 +74,7 @@ async fn lost_objects_are_restored_from_the_caches_only_if_those_are_intact() {
             let cache_file = std::fs::File::options().write(true).open(find_cache_file(&node)).unwrap();
             std::os::unix::fs::FileExt::write_all_at(&cache_file, &[0xAB; 16], 100_000).unwrap();
         }
-        assert_eq!(root.restore_from_cache(&list_damages(&root).await[0]).await, Ok(is_cache_intact));
+        assert_eq!(root.restore_from_copies(&list_damages(&root).await[0]).await, Ok(is_cache_intact));
         assert_eq!(cluster.list_objects(ROOT, "layer").await.len(), usize::from(is_cache_intact));
         let (_node, root) = cluster.start_root(&config).await;
         assert_eq!(read_blocks(&root, 0..200, lsn).await == expected, is_cache_intact);

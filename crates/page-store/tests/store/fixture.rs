@@ -14,10 +14,11 @@ use crate::support::*;
 const PIN: Lsn = Lsn(6);
 const HORIZON: Lsn = Lsn(14);
 
-/// Writes every kind of change, with both codecs, a continued history, a pin and a range deletion.
+/// Writes every kind of change, with both codecs, a continued history, a pin, a range deletion and a snapshot.
 async fn write_history(cluster: &Cluster) -> (Node, Branch) {
     let mut config = Config { compact_with_zstd: true, ..Config::default() };
-    config.tuning.block_bytes = 40;
+    let tuning = &mut config.tuning;
+    (tuning.block_bytes, tuning.layer_bytes, tuning.job_bytes, tuning.manifest_change_count) = (40, 1, 1, 0);
     let (node, root) = cluster.start_root(&config).await;
     for step in 1..=30_u8 {
         let mut batch = WriteBatch::default();
@@ -48,7 +49,7 @@ async fn objects_of_every_format_version_are_readable() {
     let current_cluster = Cluster::default();
     let (_node, expected_root) = write_history(&current_cluster).await;
     if let Some(directory) = std::env::var_os("BRANCHLINE_FIXTURE_OUTPUT") {
-        for extension in ["layer", "run", "manifest"] {
+        for extension in ["layer", "indexes", "run", "snapshot", "manifest"] {
             for object in current_cluster.list_objects(ROOT, extension).await {
                 let bytes = current_cluster.objects.get(&object.location).await.unwrap().bytes().await.unwrap();
                 fs::write(Path::new(&directory).join(object.location.filename().unwrap()), bytes).unwrap();

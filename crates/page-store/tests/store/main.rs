@@ -1,6 +1,7 @@
 //! Tests of the page store through its public interface.
 
 mod cleanup;
+mod compaction;
 mod damage;
 mod faults;
 mod fixture;

@@ -2,7 +2,7 @@
 
 use branchline_page_store::ValueKind::{Delta, Image};
 use branchline_page_store::{Branch, Config, ReadClass, WriteBatch};
-use branchline_types::{BranchId, ErrorKind, Lsn, PAGE_SIZE};
+use branchline_types::{BranchId, ErrorKind, Lsn, PAGE_SIZE, ShardId};
 
 use crate::link::Operation;
 use crate::support::*;
@@ -87,6 +87,26 @@ async fn cold_reads_take_one_round_once_indexes_are_cached() {
     assert_eq!(get_counts(), (round_count + 1, read_count + 5), "four runs of deltas and the newer image");
     read_blocks(&root, 0..200, lsn).await.unwrap();
     assert_eq!(get_counts(), (round_count + 2, read_count + 10), "one coalesced read per run");
+}
+
+#[tokio::test]
+async fn cold_reads_take_one_round_after_a_preload_that_has_room_only_for_the_indexes() {
+    let cluster = Cluster::default();
+    let mut config = Config { memory_cache_mb: 0, ..Config::default() };
+    config.tuning.layer_bytes = 4 << 20;
+    let (_node, root) = cluster.start_root(&config).await;
+    flush_blocks(&root, 0..600, Image, PAGE_SIZE).await;
+    let lsn = flush_blocks(&root, 0..600, Delta, 1000).await;
+    let expected = read_blocks(&root, 0..600, lsn).await.unwrap();
+    let index_bytes = cluster.list_objects(ROOT, "indexes").await.iter().map(|object| object.size).sum();
+    let pointer = cluster.registry.assign_shard(ShardId(0)).1.load_manifest(ROOT).await.unwrap().unwrap();
+
+    let (node, root) = cluster.start_root(&config).await;
+    assert_eq!(node.store.preload_layers(ROOT, &pointer, index_bytes).await, Ok(index_bytes));
+    for block in (0..600).step_by(60) {
+        assert_eq!(read_blocks(&root, block..block + 1, lsn).await.unwrap()[0], expected[block as usize]);
+    }
+    assert_eq!(node.store.get_metrics().fetch_rounds.get(), 11, "the directories, and the blocks of each read");
 }
 
 #[tokio::test]

@@ -97,7 +97,7 @@ async fn a_damaged_spool_file_is_never_uploaded_and_its_run_is_rebuilt() {
     node.link.update_faults(|faults| faults.failing_operations.clear());
 
     let damage = root.find_damage().await.unwrap().remove(0);
-    assert_eq!((root.restore_from_cache(&damage).await, root.get_durable_lsn()), (Ok(false), durable_lsn));
+    assert_eq!((root.restore_from_copies(&damage).await, root.get_durable_lsn()), (Ok(false), durable_lsn));
     let rebuild = root.begin_rebuild(&damage).unwrap();
     write_blocks(rebuild.get_branch(), 0..10, Delta, 100);
     assert_eq!(rebuild.finish_rebuild().await, Ok(true));

@@ -4,6 +4,7 @@
 //! A seed fixes the configurations, the logs and the order of the steps. Background work runs on real threads, so its
 //! interleaving varies between runs. `BRANCHLINE_MODEL_SEEDS=FIRST..END` selects other seeds, as for a long run.
 
+mod interrupted_merges;
 mod reference;
 mod server;
 mod storage_faults;
@@ -17,7 +18,7 @@ use std::time::Duration;
 use branchline_metadata::pins::{CleanupLimit, build_horizon_advance, load_cleanup_limits, require_retained};
 use branchline_metadata::records::{BranchRecord, HorizonRecord};
 use branchline_metadata::{Metadata, Transaction};
-use branchline_page_store::{Branch, CleanupEffort, ReadClass, Value};
+use branchline_page_store::{Branch, CleanupEffort, Config, ReadClass, Value};
 use branchline_types::{
     BranchId, Error, ErrorKind, ForkPoint, HashRange, Key, Lsn, Result, ShardFilter, ShardId, StripeSize, Timestamp,
 };
@@ -63,6 +64,8 @@ struct Model {
     next_shard_id: u32,
     background_calls: JoinSet<Result<()>>,
     replica_read_count: usize,
+    /// Changes the random configuration of each later server.
+    adjust_config: fn(&mut Config),
 }
 
 fn build_branch_record(id: BranchId, ancestry: Vec<ForkPoint>) -> BranchRecord {
@@ -109,6 +112,7 @@ impl Model {
             next_shard_id: 0,
             background_calls: JoinSet::new(),
             replica_read_count: 0,
+            adjust_config: |_| {},
         };
         model.metadata.put_record(&build_branch_record(ROOT, Vec::new())).await?;
         let stripe_size = StripeSize(NonZeroU32::new(model.random.random_range(1..20)).unwrap());
@@ -129,7 +133,8 @@ impl Model {
     fn start_server(&mut self, id: ShardId, filter: ShardFilter) -> Server {
         // The generator is separate, so that the time at which a crash is noticed does not change later steps.
         let seed = self.random.clone().random();
-        let config = generate_config(&mut SmallRng::seed_from_u64(seed));
+        let mut config = generate_config(&mut SmallRng::seed_from_u64(seed));
+        (self.adjust_config)(&mut config);
         Server { id, filter, node: self.cluster.start_node(&config, id, filter, seed) }
     }
 

@@ -48,7 +48,7 @@ impl Model {
                 return branch.flush_changes().await.map(|()| rebuild_count);
             }
             for damage in damages {
-                if !branch.restore_from_cache(&damage).await?
+                if !branch.restore_from_copies(&damage).await?
                     && let Some(rebuild) = branch.begin_rebuild(&damage)
                 {
                     let server = &self.servers[server_index];

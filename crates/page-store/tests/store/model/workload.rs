@@ -33,6 +33,9 @@ pub fn generate_config(random: &mut SmallRng) -> Config {
             block_bytes: choose(&[1, 200, 16_384]),
             image_threshold_bytes: choose(&[1, 100, 400, 8192]),
             fan_in: choose(&[2, 3, 8]),
+            job_bytes: choose(&[1000, 4000, 16_000, 1 << 30]),
+            job_count: Some(choose(&[1, 3])),
+            manifest_change_count: choose(&[0, 128]),
         },
     }
 }

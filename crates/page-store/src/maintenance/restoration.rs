@@ -1,0 +1,113 @@
+//! Stores damaged objects again from this node's caches, or from the bucket's earlier versions.
+//!
+//! A name still has only one content, so every cache and every other shard's manifest stays valid.
+
+use branchline_types::{ErrorKind, Result};
+use bytes::Bytes;
+
+use super::damage::list_layers;
+use super::{Damage, NewObjects};
+use crate::Branch;
+use crate::format::block::Block;
+use crate::format::directory::Directory;
+use crate::format::index::Index;
+use crate::format::object_name::ObjectName;
+use crate::format::section::decode_section;
+use crate::key_range::KeyRange;
+use crate::rewrite::{Job, JobKind, run_job};
+use crate::run::Run;
+use crate::storage::{Extent, Storage};
+
+impl Branch {
+    /// Uploads the damaged objects that have intact copies. Returns true if that was all of them.
+    pub async fn restore_from_copies(&self, damage: &Damage) -> Result<bool> {
+        if !damage.run.is_uploaded() {
+            return Ok(false);
+        }
+        let (run, names) = (damage.run.clone(), damage.objects.clone());
+        run_job(JobKind::Foreground, &NewObjects::new(&self.state), move |job| {
+            let storage = job.branch.get_storage();
+            let mut is_complete = true;
+            for name in names {
+                match read_cached_object(storage, &run, name).or_else(|| read_earlier_version(job, &run, name)) {
+                    Some(bytes) => job.block_on(storage.write_object(run.branch, name, bytes))?,
+                    None => is_complete = false,
+                }
+            }
+            Ok(is_complete)
+        })
+        .await
+    }
+}
+
+/// Replaces each damaged section of the run's index copies by its original, if that is intact.
+pub(super) async fn restore_index_copies(storage: &Storage, run: &Run) -> Result<()> {
+    let Some(directory) = run.get_cached_directory() else { return Ok(()) };
+    for copy in Vec::from_iter(run.iterate_index_copies()) {
+        let copy_extent = Extent { branch: run.branch, object: copy.name, range: 0..copy.byte_count };
+        let stored_bytes = read_padded_extent(storage, &copy_extent).await?;
+        let partitions = copy.layer_indexes.clone().flat_map(|index| directory.iterate_layer_partitions(index));
+        let mut bytes = Vec::new();
+        for extent in Vec::from_iter(partitions.map(|partition| run.get_index_extent(directory, partition))) {
+            let is_intact = |section: &[u8]| decode_section(extent.get_address(), section).is_ok();
+            let section = stored_bytes.get(bytes.len()..bytes.len() + extent.range.len()).unwrap_or_default();
+            let original = if is_intact(section) { None } else { Some(read_padded_extent(storage, &extent).await?) };
+            bytes.extend(original.as_deref().filter(|original| is_intact(original)).unwrap_or(section));
+        }
+        if bytes != stored_bytes {
+            tracing::warn!(path = %copy.name.get_path(run.branch), "restoring a damaged index copy");
+            storage.write_object(run.branch, copy.name, bytes.into()).await?;
+        }
+    }
+    Ok(())
+}
+
+/// Returns zeros for the bytes that a missing or truncated object lacks.
+async fn read_padded_extent(storage: &Storage, extent: &Extent) -> Result<Vec<u8>> {
+    let mut bytes = match storage.read_stored_extent(extent).await {
+        Err(error) if error.kind == ErrorKind::Corruption => Vec::new(),
+        result => result?.into(),
+    };
+    bytes.resize(extent.range.len(), 0);
+    Ok(bytes)
+}
+
+/// Returns the directory from memory, or an intact layer from the disk cache.
+fn read_cached_object(storage: &Storage, run: &Run, name: ObjectName) -> Option<Bytes> {
+    let directory = run.get_cached_directory()?;
+    if name == run.descriptor.directory {
+        return Storage::encode_record(name, directory).ok();
+    }
+    let layer = directory.layers.iter().find(|layer| layer.name == name)?;
+    let bytes = storage.read_disk_extent(&Extent { branch: run.branch, object: name, range: 0..layer.byte_count })?;
+    verify_copy(storage, run, name, bytes.into())
+}
+
+fn read_earlier_version(job: &Job, run: &Run, name: ObjectName) -> Option<Bytes> {
+    let (storage, path) = (job.branch.get_storage(), name.get_path(run.branch));
+    let mut versions = (0..).map_while(|version_index| {
+        // A bucket or a policy that refuses the request must not prevent a rebuild.
+        let result = job.block_on(storage.read_object_version(&path, version_index));
+        result.inspect_err(|error| tracing::warn!(%path, %error, "cannot read the object's earlier versions")).ok()?
+    });
+    versions.find_map(|bytes| verify_copy(storage, run, name, bytes))
+}
+
+/// Returns `bytes` if every section of the object is intact in them.
+fn verify_copy(storage: &Storage, run: &Run, name: ObjectName, bytes: Bytes) -> Option<Bytes> {
+    if name == run.descriptor.directory {
+        Storage::decode_record_object::<Directory>(run.branch, name, &bytes).ok()?.validate_partitions().ok()?;
+        return Some(bytes);
+    }
+    let layers = list_layers(run, run.get_cached_directory()?, KeyRange::ALL);
+    let (_, index_extents) = layers.into_iter().find(|(layer, _)| layer.name == name)?;
+    let get_section = |extent: &Extent| bytes.get(extent.range.start as usize..extent.range.end as usize);
+    for index_extent in index_extents {
+        let index: Index = storage.decode_extent(&index_extent, get_section(&index_extent)?).ok()?;
+        for block_index in 0..index.get_block_count() {
+            let extent = Extent { range: index.get_block_range(block_index), ..index_extent };
+            storage.decode_extent::<Block>(&extent, get_section(&extent)?).ok()?;
+        }
+    }
+    Some(bytes)
+}
