@@ -34,6 +34,7 @@ pub async fn report_idleness(server: &Server, status: &StatusPublisher) {
             && !server.wal_service.get_archive_queue().has_backlog()
             && (!needs_query || server.admin.has_clients().await == Ok(false));
         idle_since = is_idle.then(|| idle_since.unwrap_or_else(Timestamp::now));
+        status.set_idle_child_pids((is_idle && is_unchanged).then(|| child_pids.clone()));
         status.set_idle_since(idle_since);
     }
 }

@@ -53,6 +53,7 @@ mod metrics;
 mod monitor;
 mod owner_role;
 mod pacer;
+mod poll_timer;
 mod postmaster;
 mod primary;
 mod processes;

@@ -14,6 +14,7 @@ use crate::cluster_client::ClusterClient;
 use crate::hung_processes::{run_unless_hung, wait_for_hung_process};
 use crate::idleness::{IDLE_POLLS_PER_PROBE, report_idleness};
 use crate::metrics::Metrics;
+use crate::poll_timer::wait_for_next_poll;
 use crate::primary::Primary;
 use crate::server::Server;
 use crate::status::StatusPublisher;
@@ -101,7 +102,7 @@ async fn report_state(server: &Server, status: &StatusPublisher) {
         status.set_state(state);
         tokio::select! {
             () = server.warmer.wait_until_complete(), if is_warming => {}
-            () = sleep(LEASE_POLL_INTERVAL) => {}
+            () = wait_for_next_poll(LEASE_POLL_INTERVAL, server.postmaster.get_pid()) => {}
         }
     }
 }

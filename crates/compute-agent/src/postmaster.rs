@@ -19,6 +19,7 @@ use tokio::time::{sleep, timeout};
 use tracing::Instrument;
 
 use crate::directory::ServerDirectory;
+use crate::poll_timer::wait_for_next_poll;
 use crate::processes::{is_runnable, is_stopped, list_child_pids};
 use crate::server_logs::BranchLog;
 use crate::socket_filter::filter_sockets;
@@ -26,7 +27,7 @@ use crate::spawn::{ProcessSetup, spawn_process, wait_for_process};
 use crate::start_progress::{PROGRESS_POLL_INTERVAL, report_start_progress};
 
 const STOP_POLL_INTERVAL: Duration = Duration::from_millis(500);
-/// A server that is stopped for under a second keeps its connections.
+/// A server that is stopped for under 0.95 s keeps its connections.
 const MAX_STOPPED_POLLS: u32 = 3;
 /// A start replays no WAL, so only a hang or an outage of storage takes this long.
 const START_TIMEOUT: Duration = Duration::from_secs(120);
@@ -165,7 +166,7 @@ impl Postmaster {
             }
         };
         tokio::select! {
-            () = wait_for_lasting_stop(|| self.is_stopped() || has_child(is_stopped)) => {}
+            () = wait_for_lasting_stop(self.get_pid(), || self.is_stopped() || has_child(is_stopped)) => {}
             () = report_progress => {}
         }
         Error::unavailable("a process of the starting server was stopped by a signal")
@@ -187,7 +188,7 @@ impl Postmaster {
 
     /// The kernel reports a stopped process as such, so unlike a hang it cannot be confused with a loaded host.
     pub async fn wait_for_stop_signal(&self) -> Error {
-        wait_for_lasting_stop(|| self.is_stopped()).await;
+        wait_for_lasting_stop(self.get_pid(), || self.is_stopped()).await;
         Error::unavailable("the postmaster was stopped by a signal")
     }
 
@@ -209,10 +210,10 @@ impl Drop for Postmaster {
     }
 }
 
-async fn wait_for_lasting_stop(is_stopped: impl Fn() -> bool) {
+async fn wait_for_lasting_stop(pid: u32, is_stopped: impl Fn() -> bool) {
     let mut stopped_count = 0;
     while stopped_count < MAX_STOPPED_POLLS {
-        sleep(STOP_POLL_INTERVAL).await;
+        wait_for_next_poll(STOP_POLL_INTERVAL, pid).await;
         stopped_count = if is_stopped() { stopped_count + 1 } else { 0 };
     }
 }

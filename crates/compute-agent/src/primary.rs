@@ -17,6 +17,7 @@ use crate::fast_shutdown::run_fast_shutdown;
 use crate::hot_set::HotSetPublisher;
 use crate::metrics::Metrics;
 use crate::owner_role::StartLoginCheck;
+use crate::poll_timer::wait_for_next_poll;
 use crate::records::Records;
 use crate::server::Server;
 use crate::server_factory::{ServerFactory, ServerSpec, StartPoint};
@@ -96,7 +97,7 @@ impl Primary {
         self.server.warmer.wait_for_start().await;
         let mut interval = MIN_HUGE_PAGE_POLL_INTERVAL;
         while !self.server.huge_pages.has_started_allocation() {
-            tokio::time::sleep(interval).await;
+            wait_for_next_poll(interval, self.server.postmaster.get_pid()).await;
             interval = MAX_HUGE_PAGE_POLL_INTERVAL.min(interval + interval / 4);
             self.server.poll_huge_pages(self.writer.get_committed_position().lsn - self.writer.get_start().lsn);
         }

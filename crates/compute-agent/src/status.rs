@@ -3,6 +3,7 @@
 use branchline_metadata::records::{BranchRecord, CacheStatus, ComputeState, ComputeStatusRecord};
 use branchline_metadata::{Metadata, Record, Transaction, Versioned, wait_before_retry};
 use branchline_types::{Result, Timestamp};
+use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::task::JoinHandle;
 use tokio_util::task::AbortOnDropHandle;
@@ -12,6 +13,8 @@ use crate::storage_probes::{DISK_FAULT, StorageProbes};
 /// Writes the latest status to etcd, and skips those that were superseded meanwhile.
 pub struct StatusPublisher {
     status: watch::Sender<ComputeStatusRecord>,
+    /// The postmaster's children when it was last confirmed to have no client.
+    idle_child_pids: Mutex<Option<Vec<u32>>>,
     fault_reporter: AbortOnDropHandle<()>,
     task: JoinHandle<()>,
 }
@@ -35,7 +38,12 @@ impl StatusPublisher {
             });
         };
         let fault_reporter = AbortOnDropHandle::new(tokio::spawn(probes.clone().follow_faults(database, report_fault)));
-        Self { status, fault_reporter, task: tokio::spawn(publish_statuses(metadata, receiver)) }
+        Self {
+            status,
+            fault_reporter,
+            idle_child_pids: Mutex::default(),
+            task: tokio::spawn(publish_statuses(metadata, receiver)),
+        }
     }
 
     pub fn set_state(&self, state: ComputeState) {
@@ -57,6 +65,15 @@ impl StatusPublisher {
 
     pub fn is_idle(&self) -> bool {
         self.status.borrow().idle_since.is_some()
+    }
+
+    pub fn set_idle_child_pids(&self, pids: Option<Vec<u32>>) {
+        *self.idle_child_pids.lock() = pids;
+    }
+
+    /// Like `is_idle`, but it is false as soon as the server has a new process.
+    pub fn is_idle_with(&self, list_child_pids: impl FnOnce() -> Vec<u32>) -> bool {
+        self.is_idle() && self.idle_child_pids.lock().as_ref().is_some_and(|pids| *pids == list_child_pids())
     }
 
     pub fn set_idle_since(&self, idle_since: Option<Timestamp>) {

@@ -13,6 +13,7 @@ use parking_lot::Mutex;
 use tokio::time::{sleep, timeout};
 
 use super::catalogs;
+use crate::poll_timer::wait_for_next_poll;
 use crate::records::Records;
 use crate::server::Server;
 
@@ -116,7 +117,7 @@ pub async fn publish_requirements(records: &Records, branch: BranchId, server: &
     let (mut recorded_count, mut expiry_time) = (0, Some(Instant::now() + START_DELAY));
     let mut retry_delay = POLL_INTERVAL;
     loop {
-        sleep(POLL_INTERVAL).await;
+        wait_for_next_poll(POLL_INTERVAL, server.postmaster.get_pid()).await;
         let (change_count, start_time) = (server.shared.get_dependency_change_count(), Instant::now());
         if change_count == recorded_count && expiry_time.is_none_or(|time| start_time < time) {
             continue;

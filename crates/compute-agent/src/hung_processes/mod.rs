@@ -16,7 +16,9 @@ use tokio_util::task::AbortOnDropHandle;
 use self::observation::ProcessState::*;
 use self::observation::{Observation, Observations, ProcessState, observe_children};
 pub use self::postmaster_probe::run_unless_hung;
+use crate::poll_timer::wait_for_next_poll;
 use crate::primary::Primary;
+use crate::processes::list_child_pids;
 use crate::status::StatusPublisher;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
@@ -73,9 +75,12 @@ pub async fn wait_for_hung_process(primary: &Primary, health: &NodeHealth, statu
     let mut write_probe = None;
     loop {
         let previous_lsn = primary.writer.get_committed_position().lsn;
-        tokio::time::sleep(POLL_INTERVAL).await;
+        wait_for_next_poll(POLL_INTERVAL, postmaster_pid).await;
         let is_disk_unresponsive = health.is_disk_unresponsive();
-        if primary.writer.get_committed_position().lsn == previous_lsn {
+        // A hang matters only once a client waits, and a new client needs a new process.
+        if primary.writer.get_committed_position().lsn == previous_lsn
+            && !status.is_idle_with(|| list_child_pids(postmaster_pid))
+        {
             let observe = move || observe_children(postmaster_pid, &observations, is_disk_unresponsive);
             observations = tokio::task::spawn_blocking(observe).await.unwrap_or_default();
         } else {
