@@ -82,6 +82,27 @@ runs, and kept its servers.
 A host that is cut off from the controllers alone keeps its servers, so commands that need its agent fail until
 `swap --force` or the end of the partition. Before, its servers restarted elsewhere after 2.5 s.
 
+## The limits delayed real failovers
+
+The pause, the budget and the 30 s for a silent agent each delayed a failover that overload had not caused. Shorter times
+would bring the loop back, so each limit now yields to evidence that overload does not produce.
+
+|Fault|Before|Evidence|Now|
+|---|---|---|---|
+|Most hosts freeze|34.9 s|Another host has had no fault for 5 s, so the cause is not shared|At the lease's expiry, in the simulation|
+|Hosts freeze in turn|31 s|The moved server runs on such a host, so its move returns to the budget|The same, six times in a row|
+|An agent gets no request from controllers or gateways|Over 30 s|It answers a log server twice while the gateways' probes are open|4.7 s in one run, on a saturated machine|
+
+The simulation's bound on the moves among thrashing hosts still holds, because such hosts are rarely free of faults for 5 s.
+
+|Not built|Why|
+|---|---|
+|Agents report their CPU pressure, and only a host that had some counts as slow|A storm silences a host before its next report|
+|A watchdog thread aborts an agent whose runtime has stopped|Its servers can still be serving their connections. So an agent that answers no node at all keeps them for 30 s|
+
+A route change had its own rule, and restarted any server that did not confirm it in 3.5 s. It now asks `decide_liveness`. The
+cost is that a move of `writes` holds its clients for as long as the source's agent is slow, up to 30 s.
+
 ## A host that is cut off from storage
 
 That report took 19.5 s to help: 4 s until the agent gave up on the lease, 10 s until the controller acted, and 5 s while

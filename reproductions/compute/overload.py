@@ -8,6 +8,7 @@ import threading
 import psutil
 
 from reproductions.harness import (
+    FIRST_SERVER_PORT,
     assert_equal,
     assert_true,
     define_case,
@@ -19,7 +20,7 @@ from reproductions.harness import (
 )
 from reproductions.support.databases import FAST_STORAGE_FLAGS, OrderWriters, retry_query
 from reproductions.support.network import ISOLATED_GROUP_ID, drop_packets, enter_network_namespace, restart_in_group
-from reproductions.support.nodes import pause_processes, wait_until_unreachable
+from reproductions.support.nodes import pause_processes, start_extra_node, wait_until_unreachable
 from reproductions.support.wire import WireClient
 
 BUSY_QUERY = "SELECT count(*) FROM (SELECT generate_series(1, 10000000000)) AS numbers"
@@ -187,3 +188,16 @@ def check_route_change_waits_for_a_slow_agent(context):
         tenants.assert_commits_continue(["tenant-0"], 50)
     assert_true(move.result(60).exit_code == 0, f"endpoint set: {move.result()}")
     tenants.assert_no_disruption()
+
+
+@define_case(timeout_seconds=150)
+def check_nodes_that_start_together_all_join(context):
+    """Trigger: 20 nodes wait for a paused etcd, and then all compete for it. Control: it is not paused."""
+    cluster = context.start_cluster(*FAST_STORAGE_FLAGS, "--compute-agents", 1, "--page-servers", 1)
+    ports = {f"added-{index}": FIRST_SERVER_PORT + 2 * index for index in range(20)}
+    with pause_processes(cluster.list_processes("etcd-1") if context.should_inject_fault else []):
+        processes = [start_extra_node(context, cluster, "gateway", name, port, name) for name, port in ports.items()]
+        for process in processes:
+            assert_true(wait_until(process.net_connections, 60), "a node did not connect to etcd")
+    assert_true(wait_until(lambda: set(ports) <= set(cluster.get_registered_nodes()), 90), "a node did not register")
+    assert_equal("exit codes", {process.poll() for process in processes}, {None})

@@ -1,0 +1,42 @@
+# The load on etcd and the object store
+
+An idle database with eight shards made 2.2 requests to etcd a second. Each secondary read each manifest every 5 s, and its replica
+again every 15 s.
+
+|Option|Verdict|
+|---|---|
+|Page servers watch the table of manifests|Not built. Every flush would go to every page server|
+|One watch for each database and secondary|Not built. That is 1,000 watches for each node of a small cluster, and as many connections to a controller that relays them|
+|The owner notifies the secondary|Not built. A lost message leaves the secondary stale until the next flush|
+|**The secondary asks each owner for a version of all its shards, in one call**|Chosen. It reads etcd after a change, or if the owner does not answer|
+
+A node probed the object store twice a second. It now skips a probe if a real request that began in the same interval has succeeded at
+every endpoint, so a fault shows as early as before. An idle node still probes, because placement must know of its fault before it gets work.
+
+## Whole tables
+
+Nodes still follow whole tables, apart from the record of their own process. Keys are ordered by table and then by database, so following
+only a node's databases needs a watch for each table, database and node: about 100,000 for 1,000 databases with eight shards, against 2,000 today
+(computed). It would also change what the absence of a record means to each reader. A key layout by database, or an index by node, should come first.
+
+## The agent's timers
+
+An idle server woke its agent about 19 times a second, counted from the intervals in the code.
+
+|Change|Wake-ups saved|
+|---|---|
+|Backpressure waits for the next commit|10 a second|
+|The checks of the lease, a stop signal, hangs, huge pages and dependencies converge on one timer|7 a second|
+|A server without a client or a new process is not checked for hangs|A blocking task and 6 of 7 reads of `/proc`, twice a second|
+
+One timer for all servers was rejected: hundreds of checks at once would delay commits. The check of replication slots still polls,
+because cleanup relies on its period.
+
+## Two failures that were seen once
+
+`LSN went from 0/0 to 0/6214F8 during a bulk load` is the error of an import whose earlier attempt has committed meanwhile. An agent repeats the
+import when a shard moves, and abandons the first attempt without stopping it. This is from the code; f1dbce6 made the repetition succeed.
+
+A login timed out after 5,000 logins to 299 databases. That build replaced the servers of a late agent, and had no login queue. With both
+changed, 2,000 logins to 39 databases on four saturated cores all succeeded, and no server was replaced. The original run has no logs, so its cause
+is likely, not proven.
