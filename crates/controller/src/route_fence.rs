@@ -88,9 +88,7 @@ async fn confirm_or_fence<C: Call<Response = ()>>(
             let duration = first_failure_time.map_or(Duration::ZERO, |time| time.max(wait_deadline).elapsed());
             let is_lost = assess_unconfirmed_server(controller, compute, duration).await.is_lost();
             // The agent, or this controller's link, can have returned during the checks, so one more attempt follows them.
-            let is_confirmed =
-                std::mem::replace(&mut was_lost, is_lost) || !controller.is_reachable(&compute.get_primary().node);
-            if !(is_lost && is_confirmed) {
+            if !(std::mem::replace(&mut was_lost, is_lost) && is_lost) {
                 tokio::time::sleep(RETRY_DELAY).await;
                 continue;
             }

@@ -75,7 +75,12 @@ async fn run_swap(
         if options.force && options.timeout_millis.is_none() { DEFAULT_FORCED_DRAIN_TIMEOUT } else { timeout };
     let deadline =
         Instant::now().checked_add(timeout).ok_or_else(|| Error::invalid_input("the timeout is too long"))?;
-    let build_transaction = || build_assignment(controller, branch, options, deadline);
+    let build_transaction = || async {
+        match build_assignment(controller, branch, options, deadline).await? {
+            (_, (_, SwapPlan::Start | SwapPlan::Restart)) if keeps_connections => Err(build_unresponsive_error()),
+            assignment => Ok(assignment),
+        }
+    };
     let (id, plan) = request.commit_once(controller, "swap", build_transaction).await?;
     let summary = match plan {
         SwapPlan::Start => None,
@@ -106,6 +111,10 @@ enum SwapPlan {
     /// The old server is fenced, and the new one starts as after a crash.
     Restart,
     Switch,
+}
+
+fn build_unresponsive_error() -> Error {
+    Error::refused("the server stays, because it does not respond, and may only be slow")
 }
 
 fn summarize_restart(reason: impl ToString) -> SwapSummary {

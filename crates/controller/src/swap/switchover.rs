@@ -95,6 +95,9 @@ impl Switchover<'_> {
                 continue;
             }
             if state != PrimaryState::Serving {
+                if self.keeps_connections && !has_switched {
+                    return Err(super::build_unresponsive_error());
+                }
                 if !self.controller.is_reachable(&spec.node) {
                     return Err(Error::internal(format!("the swap failed, because node {} is unreachable", spec.node)));
                 }
