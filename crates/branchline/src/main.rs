@@ -15,6 +15,7 @@ use clap::Parser;
 use crate::api_client::ClusterLocation;
 use crate::commands::{Command, Session};
 use crate::output::Output;
+use crate::serve::ServeCommand;
 
 /// Reads of the page store took about a quarter less time with it than with the C library's allocator.
 #[global_allocator]
@@ -39,8 +40,7 @@ struct Arguments {
     json: bool,
 }
 
-#[tokio::main]
-async fn main() -> ExitCode {
+fn main() -> ExitCode {
     let arguments = match Arguments::try_parse() {
         Ok(arguments) => arguments,
         Err(error) if error.use_stderr() && is_json_requested() => {
@@ -50,7 +50,12 @@ async fn main() -> ExitCode {
         Err(error) => error.exit(),
     };
     let output = if arguments.json { Output::Json } else { Output::Text };
-    match arguments.command.run_command(&Session { location: arguments.location, output }).await {
+    let mut builder = tokio::runtime::Builder::new_multi_thread();
+    if matches!(&arguments.command, Command::Serve(command) if matches!(**command, ServeCommand::LogServer(_))) {
+        branchline_log::configure_runtime(&mut builder);
+    }
+    let runtime = builder.enable_all().build().expect("the runtime starts");
+    match runtime.block_on(arguments.command.run_command(&Session { location: arguments.location, output })) {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => report_error(output, error),
     }

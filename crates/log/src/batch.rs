@@ -3,9 +3,8 @@
 //! A record batch is a sequence of entries: start LSN (`u64`), end LSN (`u64`), length (`u32`), header-only flag
 //! (`u8`), then that many bytes. Integers are little-endian.
 
-use branchline_postgres_format::{RECORD_HEADER_SIZE, Record, SegmentSize, WalDecoder, compute_crc32c};
-use branchline_redo::{Route, route_record};
-use branchline_types::{Error, Lsn, Result, ShardFilter};
+use branchline_postgres_format::{Record, SegmentSize, WalDecoder, compute_crc32c};
+use branchline_types::{Error, Lsn, Result};
 use bytes::{Buf, BufMut, Bytes};
 use serde::{Deserialize, Serialize};
 
@@ -34,7 +33,7 @@ pub struct ShardRecord<'a> {
 }
 
 impl ShardRecord<'_> {
-    fn encode_entry(&self, entries: &mut Vec<u8>) {
+    pub(crate) fn encode_entry(&self, entries: &mut Vec<u8>) {
         entries.put_u64_le(self.start_lsn.0);
         entries.put_u64_le(self.end_lsn.0);
         entries.put_u32_le(self.bytes.len() as u32);
@@ -74,19 +73,11 @@ impl RecordBatch {
         Ok(Self::new(end_lsn, entries, Encoding::Raw))
     }
 
-    /// Appends to `entries` the records after `from` that `filter` needs. `self` must hold whole records.
-    pub(crate) fn filter_records(&self, from: Lsn, filter: &ShardFilter, entries: &mut Vec<u8>) -> Result<()> {
-        for record in self.iterate_records().filter(|record| record.end_lsn > from) {
-            match route_record(&Record::parse(record.bytes, record.start_lsn, record.end_lsn)?, filter) {
-                Route::Skip => {}
-                Route::Whole => record.encode_entry(entries),
-                Route::HeaderOnly => {
-                    let bytes = &record.bytes[..RECORD_HEADER_SIZE];
-                    ShardRecord { bytes, is_header_only: true, ..record }.encode_entry(entries);
-                }
-            }
-        }
-        Ok(())
+    /// Joins adjacent batches. Returns `None` if there are none.
+    pub(crate) fn concatenate_batches(batches: &[Self]) -> Option<Self> {
+        let [_, .., last] = batches else { return batches.first().cloned() };
+        let parts: Vec<_> = batches.iter().map(|batch| &batch.entries[..]).collect();
+        Some(Self::new(last.end_lsn, parts.concat(), Encoding::Raw))
     }
 
     pub(crate) fn verify_checksum(&self) -> Result<()> {

@@ -20,6 +20,11 @@ impl BootTime {
         Self(time.tv_sec as u64 * 1_000_000_000 + time.tv_nsec as u64)
     }
 
+    /// Returns the first multiple of `interval` after `self`.
+    pub fn get_next_multiple(self, interval: Duration) -> Self {
+        Self((self.0 + 1).next_multiple_of(interval.as_nanos() as u64))
+    }
+
     /// Returns zero if `earlier` is after `self`.
     pub fn get_duration_since(self, earlier: Self) -> Duration {
         Duration::from_nanos(self.0.saturating_sub(earlier.0))

@@ -33,6 +33,7 @@ mod clock;
 mod payload;
 mod protocol;
 mod request;
+mod routing;
 mod scan;
 mod scheduling;
 mod server;
@@ -49,7 +50,7 @@ pub use protocol::{LEASE_DURATION, MAX_CLOCK_SKEW, QUORUM_SIZE};
 pub use request::IDLE_TIMEOUT;
 pub use scan::CommitLocation;
 pub use scheduling::request_short_time_slice;
-pub use server::{Config, has_foreign_journal, run_service};
+pub use server::{Config, configure_runtime, has_foreign_journal, run_service};
 pub use writer::{Handover, LogWriter, SourceEvent, Successor, WalSource, WriterObserver};
 
 /// Runs disk or CPU work outside the async workers.

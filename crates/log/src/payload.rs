@@ -1,13 +1,13 @@
 //! WAL bytes in a message, compressed on slow links. journal/wal-compression.md has the measurements.
 
 use std::cell::RefCell;
-use std::net::TcpStream;
 use std::ops::Deref;
 
 use branchline_wire::MAX_FRAME_BYTES;
 use bytes::Bytes;
 use serde::de::Error as _;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use tokio::net::TcpStream;
 use zstd::bulk::{Compressor, Decompressor};
 
 const COMPRESSION_LEVEL: i32 = 1;

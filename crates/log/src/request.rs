@@ -1,30 +1,61 @@
-//! Requests on a log server's data port.
+//! Messages on a log server's data port, each of which is one `postcard` frame.
 //!
-//! Each is one `postcard` frame of `(NodeName, Request)`, and its reply is a `Result` of the named type. The name keeps
-//! a server that took over another's address from counting as that server too.
+//! A client first sends `(NodeName, ConnectionKind)`, and the server's first frame is a `Result<LogServerIdentity>`. The
+//! name keeps a server that took over another's address from counting as that server too.
 
 use std::ops::Range;
 use std::time::Duration;
 
 use branchline_metadata::records::LogCursor;
 use branchline_postgres_format::{SegmentSize, Xid};
-use branchline_types::{BranchId, Lsn, ShardFilter};
+use branchline_types::{BranchId, Lsn};
 use serde::{Deserialize, Serialize};
 
-use crate::batch::RecordBatch;
 use crate::payload::Payload;
-use crate::protocol::messages::{Chunk, ReplicaAddress};
+use crate::protocol::messages::{Append, AppendReply, Chunk, ReplicaAddress};
+use crate::routing::{RoutedRecords, ShardCursor};
 use crate::scan::Target;
 
-/// How long a request waits for WAL before it returns none.
-pub const POLL_TIMEOUT: Duration = Duration::from_secs(2);
 /// A server closes a connection that has carried no request or heartbeat for this long.
 pub const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
 
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum ConnectionKind {
+    /// Every later frame is an `AppendFrame` or an `AppendReplyFrame`.
+    Appends,
+    /// The client sends `CallFrame`s. Replies come in any order: a little-endian `CallId`, then a `Result`.
+    Calls(CallClass),
+}
+
+/// Identifies a writer within its process.
+pub type WriterId = u64;
+/// An empty frame is a ping, which an empty frame answers.
+pub type AppendFrame = Vec<(WriterId, Append)>;
+pub type AppendReplyFrame = Vec<(WriterId, AppendReply)>;
+
+/// Each class has its own connection and its own queue on the server, so no call waits behind those of a later class.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum CallClass {
+    /// Short messages that need no disk, such as seals.
+    Status,
+    /// Copies of chunks between replicas.
+    Recovery,
+    Production,
+    TestBranch,
+}
+
+/// Identifies a call within its connection.
+pub type CallId = u64;
+
+#[derive(Debug, Serialize, Deserialize)]
+pub enum CallFrame {
+    Start(CallId, Box<Request>),
+    /// The call may still take effect, and its reply may be in transit.
+    Cancel(CallId),
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Request {
-    /// Returns `LogServerIdentity`. Every later frame of the connection is an `Append` or an `AppendReply`.
-    StartAppends,
     /// Returns `Timestamp`.
     GetTime,
     Replica(ReplicaAddress, ReplicaRequest),
@@ -32,6 +63,18 @@ pub enum Request {
     ListEpochs(BranchId),
     /// Asks the server to archive the branch up to this LSN without the usual delay. Returns `()` at once.
     ArchiveWal(BranchId, Lsn),
+}
+
+impl Request {
+    pub fn get_class(&self) -> CallClass {
+        use ReplicaRequest::*;
+        match self {
+            Self::GetTime | Self::ListEpochs(_) | Self::ArchiveWal(..) => CallClass::Status,
+            Self::Replica(_, GetStatus { .. } | WaitForWal { .. }) => CallClass::Status,
+            Self::Replica(_, ReadChunks { .. } | WriteChunks(_)) => CallClass::Recovery,
+            Self::Replica(..) => CallClass::Production,
+        }
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -42,8 +85,8 @@ pub enum ReplicaRequest {
     ReadChunks { from: Lsn },
     /// Returns `ReplicaStatus` after the fsync.
     WriteChunks(Vec<Chunk>),
-    /// Returns true once committed WAL after `lsn` is readable, or false after a timeout.
-    WaitForWal { lsn: Lsn },
+    /// Returns `()` once committed WAL after `lsn` is readable. `end` is the epoch's end in etcd, if it is closed.
+    WaitForWal { lsn: Lsn, end: Option<Lsn> },
     /// Returns `Fetched`.
     Fetch(Fetch),
     /// Returns the last `LogCursor` that is not past the target, or `None` if no committed record is past it.
@@ -52,15 +95,15 @@ pub enum ReplicaRequest {
     FindCommits(Scan, Xid),
 }
 
-/// Reads committed WAL from a record boundary. In an open epoch, it waits a while for some to arrive.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+/// Reads committed WAL from a record boundary. In an open epoch, it waits until some arrives.
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Fetch {
     pub from: Lsn,
     /// The epoch's end in etcd, if it is closed.
     pub end: Option<Lsn>,
     pub segment_size: SegmentSize,
-    /// Selects `Fetched::Records`, unless the next record is too long for one reply.
-    pub filter: Option<ShardFilter>,
+    /// If there are any, the reply is `Fetched::Records`, unless that would be too long. None is before `from`.
+    pub shards: Vec<ShardCursor>,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -70,7 +113,7 @@ pub enum Fetched {
         bytes: Payload,
         ends_at_boundary: bool,
     },
-    Records(RecordBatch),
+    Records(RoutedRecords),
 }
 
 /// The part of an epoch that a search covers.

@@ -63,6 +63,10 @@ struct Node {
 }
 
 impl Node {
+    fn has_writer(&self, branch: BranchId) -> bool {
+        self.log.get_logs().get_record(&branch).is_some_and(|log| log.get_open_epoch().is_some())
+    }
+
     /// Asks etcd, because a purge makes operations fail before the caches show it.
     async fn is_branch_purged(&self, branch: BranchId) -> bool {
         matches!(self.context.metadata.get_record::<BranchRecord>(&branch).await, Ok(None))
@@ -86,6 +90,10 @@ pub async fn run_service(context: NodeContext, listeners: Listeners, config: Con
         metadata.watch_table(),
         metadata.watch_table()
     )?;
+    let routed: TableCache<EndpointRecord> = TableCache::clone(&endpoints);
+    log.deprioritize_test_branches(move |branch| {
+        routed.list_records(&branch.get_database()).iter().all(|endpoint| endpoint.branch != branch)
+    });
     let node = Arc::new(Node {
         context: context.clone(),
         store,

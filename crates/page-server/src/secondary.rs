@@ -60,8 +60,7 @@ impl SecondaryShards {
 
 /// Returns the branches that endpoints point to and that have a writer.
 fn list_running_branches(node: &Node, database: DatabaseId) -> HashSet<BranchId> {
-    let has_writer =
-        |branch: &BranchId| node.log.get_logs().get_record(branch).is_some_and(|log| log.get_open_epoch().is_some());
+    let has_writer = |branch: &BranchId| node.has_writer(*branch);
     node.endpoints.list_records(&database).iter().map(|endpoint| endpoint.branch).filter(has_writer).collect()
 }
 

@@ -24,6 +24,8 @@ pub struct OpenBranch {
     pub ancestry: Vec<ForkPoint>,
     pub store: Branch,
     pub fetch_pace: Arc<FetchPace>,
+    /// Tells the ingest task that the `LogRecord` has changed.
+    pub log_change: Notify,
     /// Held by the ingest task for as long as it has state in memory.
     pub writer_lock: tokio::sync::Mutex<()>,
     /// Ingest is waiting because the object store is behind.
@@ -148,8 +150,9 @@ impl AttachedShard {
             None => self.node.context.metadata.get_required::<BranchRecord>(&id).await?.value.ancestry,
         };
         let store = self.store.open_branch(id, &ancestry).await?;
-        let (fetch_pace, writer_lock, is_waiting_for_flush) = Default::default();
-        let branch = Arc::new(OpenBranch { id, ancestry, store, fetch_pace, writer_lock, is_waiting_for_flush });
+        let (fetch_pace, log_change, writer_lock, is_waiting_for_flush) = Default::default();
+        let branch =
+            Arc::new(OpenBranch { id, ancestry, store, fetch_pace, log_change, writer_lock, is_waiting_for_flush });
         Ok(self.branches.write().entry(id).or_insert(branch).clone())
     }
 

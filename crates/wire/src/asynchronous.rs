@@ -1,6 +1,7 @@
-//! Client connections for Tokio tasks.
+//! Connections for Tokio tasks.
 
-use branchline_types::{Result, ResultExt};
+use branchline_types::{Error, Result, ResultExt, Secret};
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
@@ -8,7 +9,8 @@ use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
 
 use crate::frame::{ReceiveBuffer, SendBuffer};
 use crate::handshake::{HANDSHAKE_TIMEOUT, Hello, MAX_HELLO_BYTES, build_timeout_error};
-use crate::{Credential, MAX_FRAME_BYTES, Scope, decode_message};
+use crate::session::TlsSession;
+use crate::{Credential, MAX_FRAME_BYTES, NodeTls, Scope, blocking, decode_message};
 
 /// The halves can move to different tasks.
 pub struct Connection {
@@ -16,27 +18,64 @@ pub struct Connection {
     pub writer: FrameWriter,
 }
 
+async fn limit_handshake_time<T>(handshake: impl Future<Output = Result<T>>) -> Result<T> {
+    tokio::time::timeout(HANDSHAKE_TIMEOUT, handshake).await.map_err(|_| build_timeout_error()).flatten()
+}
+
 impl Connection {
     pub async fn connect(address: &str, credential: &Credential) -> Result<Self> {
         let handshake = async {
             let socket = TcpStream::connect(address).await?;
-            socket.set_nodelay(true)?;
-            let ((read_half, write_half), session) = (socket.into_split(), credential.start_session(address)?);
-            let buffer = ReceiveBuffer::new(MAX_HELLO_BYTES, session.clone());
-            let mut reader = FrameReader { socket: read_half, buffer };
-            let mut writer = FrameWriter { socket: write_half, buffer: SendBuffer::new(session) };
-            writer.queue_message(&Hello::new(credential));
-            while !reader.has_frame() {
-                // This also sends the messages of the TLS handshake.
-                writer.flush_frames().await?;
-                reader.read_socket().await?;
-            }
-            reader.receive_message::<Result<Scope>>().await??;
-            reader.buffer.max_frame_bytes = MAX_FRAME_BYTES;
-            Ok(Self { reader, writer })
+            let mut connection = Self::start_handshake(socket, credential.start_session(address)?)?;
+            connection.writer.queue_message(&Hello::new(credential));
+            connection.receive_first_message::<Result<Scope>>().await??;
+            connection.reader.buffer.max_frame_bytes = MAX_FRAME_BYTES;
+            Ok(connection)
         };
-        let result = tokio::time::timeout(HANDSHAKE_TIMEOUT, handshake).await.map_err(|_| build_timeout_error());
-        result.flatten().add_context(|| format!("connecting to {address}"))
+        limit_handshake_time(handshake).await.add_context(|| format!("connecting to {address}"))
+    }
+
+    pub async fn accept(socket: TcpStream, cluster_secret: &Secret, tls: Option<&NodeTls>) -> Result<(Self, Scope)> {
+        limit_handshake_time(async {
+            let session = tls.map(TlsSession::start_server).transpose()?;
+            let mut connection = Self::start_handshake(socket, session.clone())?;
+            let hello = connection.receive_first_message::<Hello>().await;
+            let scope = hello.and_then(|hello| hello.verify_client(cluster_secret, session.as_ref()));
+            let sent = connection.writer.send_message(&scope).await;
+            let scope = scope.and_then(|scope| sent.map(|()| scope))?;
+            connection.reader.buffer.max_frame_bytes = scope.get_max_request_bytes();
+            Ok((connection, scope))
+        })
+        .await
+    }
+
+    fn start_handshake(socket: TcpStream, session: Option<TlsSession>) -> Result<Self> {
+        socket.set_nodelay(true)?;
+        let (read_half, write_half) = socket.into_split();
+        Ok(Self {
+            reader: FrameReader { socket: read_half, buffer: ReceiveBuffer::new(MAX_HELLO_BYTES, session.clone()) },
+            writer: FrameWriter { socket: write_half, buffer: SendBuffer::new(session) },
+        })
+    }
+
+    async fn receive_first_message<T: DeserializeOwned>(&mut self) -> Result<T> {
+        while !self.reader.has_frame() {
+            // This also sends the messages of the TLS handshake.
+            self.writer.flush_frames().await?;
+            self.reader.read_socket().await?;
+        }
+        self.reader.receive_message().await
+    }
+
+    /// For its addresses only.
+    pub fn get_socket(&self) -> &TcpStream {
+        self.reader.socket.as_ref()
+    }
+
+    /// Removes the connection from the runtime, for a thread that polls it. The socket stays non-blocking.
+    pub fn detach_from_runtime(self) -> Result<blocking::Connection> {
+        let socket = self.reader.socket.reunite(self.writer.socket).map_err(Error::internal)?;
+        Ok(blocking::Connection::new(socket.into_std()?, self.reader.buffer, self.writer.buffer))
     }
 }
 

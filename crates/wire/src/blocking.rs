@@ -146,14 +146,13 @@ impl Connection {
 
     fn start_handshake(socket: TcpStream, session: Option<TlsSession>) -> Result<Self> {
         socket.set_nodelay(true)?;
+        Ok(Self::new(socket, ReceiveBuffer::new(MAX_HELLO_BYTES, session.clone()), SendBuffer::new(session)))
+    }
+
+    pub(crate) fn new(socket: TcpStream, input: ReceiveBuffer, output: SendBuffer) -> Self {
         let socket = Arc::new(socket);
-        Ok(Self {
-            reader: FrameReader {
-                socket: socket.clone(),
-                buffer: ReceiveBuffer::new(MAX_HELLO_BYTES, session.clone()),
-            },
-            writer: FrameWriter { socket, buffer: SendBuffer::new(session) },
-        })
+        let reader = FrameReader { socket: socket.clone(), buffer: input };
+        Self { reader, writer: FrameWriter { socket, buffer: output } }
     }
 
     fn receive_first_message<T: DeserializeOwned>(&mut self, wait: &HandshakeWait<'_>) -> Result<T> {

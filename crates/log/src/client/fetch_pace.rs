@@ -1,13 +1,17 @@
-//! How often a subscriber that keeps up asks for more WAL. Each request costs CPU time on both sides, for every shard.
+//! How often a subscriber that keeps up asks for more WAL. Each request costs CPU time on both sides.
 
 use std::time::Duration;
 
+use futures::future::select_all;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep_until};
 
 const URGENT_FETCH_INTERVAL: Duration = Duration::from_millis(2);
 const RELAXED_FETCH_INTERVAL: Duration = Duration::from_millis(25);
+/// A subscriber without demand takes batches this rarely, even if another makes their group fetch often. It is below
+/// `RELAXED_FETCH_INTERVAL`, so that the two delays do not add up.
+const RELAXED_BATCH_INTERVAL: Duration = Duration::from_millis(20);
 /// A workload that has waited for WAL is likely to wait again soon.
 const URGENCY_DURATION: Duration = Duration::from_millis(500);
 
@@ -25,16 +29,28 @@ impl FetchPace {
         self.demand.notify_waiters();
     }
 
-    /// Waits until the fetch after the one that started at `start_time` is due. Without a pace, all fetches are urgent.
-    pub(super) async fn wait_for_next_fetch(pace: Option<&Self>, start_time: Instant) {
-        if let Some(pace) = pace {
-            let demand = pace.demand.notified();
-            let last_demand_time = *pace.last_demand_time.lock();
-            if last_demand_time.is_none_or(|time| time.elapsed() > URGENCY_DURATION)
-                && tokio::time::timeout_at(start_time + RELAXED_FETCH_INTERVAL, demand).await.is_err()
-            {
-                return;
-            }
+    fn is_urgent(&self) -> bool {
+        self.last_demand_time.lock().is_some_and(|time| time.elapsed() <= URGENCY_DURATION)
+    }
+
+    /// Waits until `deadline`, or until one of `paces` has demand.
+    async fn wait_for_demand(paces: &[&Self], deadline: Instant) {
+        let demand = select_all(paces.iter().map(|pace| Box::pin(pace.demand.notified())));
+        if Instant::now() < deadline && !paces.iter().any(|pace| pace.is_urgent()) {
+            tokio::time::timeout_at(deadline, demand).await.ok();
+        }
+    }
+
+    /// Waits until the batch after the one that was taken at `taken_at` is due.
+    pub(super) async fn wait_for_next_batch(&self, taken_at: Instant) {
+        Self::wait_for_demand(&[self], taken_at + RELAXED_BATCH_INTERVAL).await;
+    }
+
+    /// Waits until the fetch after the one that started at `start_time` is due for one of `paces`. `None` stands for a
+    /// subscriber without a pace, whose fetches are all urgent.
+    pub(super) async fn wait_for_next_fetch(paces: Option<&[&Self]>, start_time: Instant) {
+        if let Some(paces) = paces {
+            Self::wait_for_demand(paces, start_time + RELAXED_FETCH_INTERVAL).await;
         }
         sleep_until(start_time + URGENT_FETCH_INTERVAL).await;
     }
@@ -49,7 +65,7 @@ mod tests {
         let pace = FetchPace::default();
         let time_pause = async || {
             let start_time = Instant::now();
-            FetchPace::wait_for_next_fetch(Some(&pace), start_time).await;
+            FetchPace::wait_for_next_fetch(Some(&[&pace]), start_time).await;
             start_time.elapsed()
         };
         assert_eq!(time_pause().await, RELAXED_FETCH_INTERVAL);

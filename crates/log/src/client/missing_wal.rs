@@ -200,6 +200,16 @@ impl LogClient {
         epochs
     }
 
+    /// True if the caches prove that the archives have all WAL before the open epoch of `log`, which then stays true.
+    pub(crate) fn is_earlier_wal_archived(&self, log: &LogRecord, ancestry: &[ForkPoint]) -> bool {
+        let is_archived =
+            |log: &LogRecord, lsn: Lsn| lsn <= self.get_archived_cursor(log.branch).get_lsn().max(log.start.lsn);
+        let is_fork_archived = |fork: &ForkPoint| {
+            self.0.logs.get_record(&fork.branch).is_some_and(|log| is_archived(&log, fork.position.lsn))
+        };
+        is_archived(log, log.get_closed_end().lsn) && ancestry.iter().all(is_fork_archived)
+    }
+
     /// Asks only the best replica. If it fails or is slow, another is the best from then on.
     async fn probe_epoch(&self, EarlierEpoch { branch, epoch, end_lsn }: &EarlierEpoch) -> bool {
         let index = self.0.pool.rank_replicas(epoch)[0];

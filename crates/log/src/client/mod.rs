@@ -1,20 +1,24 @@
 //! Access to any branch's log, across its epochs, replicas and archive.
 
+mod batch_queue;
+pub(crate) mod channel;
 pub(crate) mod commit_files;
 mod evidence;
 mod fetch_pace;
+mod fetcher;
 mod forced_recovery;
 mod missed_epochs;
 mod missing_wal;
 mod pool;
 mod reachability;
+mod reader_groups;
 mod resolution;
 mod retained_wal;
 mod subscription;
 mod takeover;
 
 use std::collections::{HashMap, HashSet};
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use branchline_metadata::records::{ArchiveRecord, Epoch, Incarnation, LogCursor, LogRecord, NodeRecord, NodeRole};
@@ -32,6 +36,7 @@ use tokio::time::Instant;
 use crate::archive::{Archive, FrameCache};
 use crate::protocol::{MAX_CLOCK_SKEW, QUORUM_SIZE, REPLICA_COUNT};
 use crate::request::Request;
+use crate::writer::WriterThreads;
 
 /// An operation fails with `Unavailable` after retrying for this long.
 const OPERATION_TIMEOUT: Duration = Duration::from_secs(5);
@@ -41,7 +46,7 @@ const MAX_RETRY_DELAY: Duration = Duration::from_millis(200);
 const CLOCK_GRACE_PERIOD: Duration = Duration::from_millis(20);
 const ARCHIVE_REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
 
-/// Exponential delays between the attempts of one operation.
+/// Exponential delays with jitter between the attempts of one operation.
 pub(crate) struct Backoff {
     delay: Duration,
     deadline: Instant,
@@ -53,7 +58,7 @@ impl Backoff {
     }
 
     pub async fn wait_before_retry(&mut self) {
-        tokio::time::sleep(self.delay).await;
+        tokio::time::sleep(self.delay.mul_f64(rand::random_range(0.5..=1.0))).await;
         self.delay = (self.delay * 2).min(MAX_RETRY_DELAY);
     }
 
@@ -80,6 +85,9 @@ struct Shared {
     commit_files: commit_files::CommitFiles,
     local_writers: evidence::LocalWriters,
     retained_wal: retained_wal::RetainedWal,
+    readers: reader_groups::ReaderRegistry,
+    is_test_branch: OnceLock<Box<dyn Fn(BranchId) -> bool + Send + Sync>>,
+    writer_threads: WriterThreads,
 }
 
 /// Create one for each process. Clones share caches and connections.
@@ -103,6 +111,9 @@ impl LogClient {
             commit_files,
             local_writers,
             retained_wal: Default::default(),
+            readers: Default::default(),
+            is_test_branch: OnceLock::new(),
+            writer_threads: Default::default(),
         })))
     }
 
@@ -116,6 +127,10 @@ impl LogClient {
 
     pub(crate) fn get_archives(&self) -> &TableCache<ArchiveRecord> {
         &self.0.archives
+    }
+
+    pub(crate) fn get_writer_threads(&self) -> &WriterThreads {
+        &self.0.writer_threads
     }
 
     pub(crate) fn get_context(&self) -> &NodeContext {

@@ -1,4 +1,4 @@
-//! Calls to log servers over pooled connections.
+//! Calls to log servers over one connection for each server and class.
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -8,25 +8,23 @@ use branchline_metadata::TableCache;
 use branchline_metadata::records::{Epoch, NodeRecord};
 use branchline_types::{Error, Lsn, NodeName, Result, ResultExt};
 use branchline_wire::Credential;
-use branchline_wire::asynchronous::Connection;
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use tokio::time::Instant;
 
+use super::channel::Channel;
 use crate::clock::BootTime;
 use crate::protocol::messages::{Chunk, ReplicaAddress, ReplicaStatus};
 use crate::protocol::recoverer::Network;
-use crate::request::{IDLE_TIMEOUT, POLL_TIMEOUT, ReplicaRequest, Request};
+use crate::request::{CallClass, ReplicaRequest, Request};
 
-const CALL_TIMEOUT: Duration = POLL_TIMEOUT.saturating_add(Duration::from_secs(3));
-const MAX_IDLE_TIME: Duration = Duration::from_secs(IDLE_TIMEOUT.as_secs() / 2);
+const CALL_TIMEOUT: Duration = Duration::from_secs(5);
 /// How long a server that failed or stalled is asked last.
 const DEMOTION_DURATION: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
 struct Server {
-    /// Oldest first, each with the time of its last use.
-    idle_connections: Vec<(Instant, Connection)>,
+    channels: HashMap<CallClass, Arc<Channel>>,
     demoted_at: Option<Instant>,
 }
 
@@ -63,38 +61,37 @@ impl ServerPool {
         indexes
     }
 
-    async fn exchange_frames<T: DeserializeOwned>(&self, node: &NodeName, request: &Request) -> Result<Result<T>> {
-        let take_connection = |server: &mut Server| {
-            let expired_count = server.idle_connections.partition_point(|(time, _)| time.elapsed() > MAX_IDLE_TIME);
-            server.idle_connections.drain(..expired_count);
-            server.idle_connections.pop()
-        };
-        let mut connection = match self.update_server(node, take_connection) {
-            Some((_, connection)) => connection,
-            None => {
-                let record = self.nodes.get_record(node).ok_or_else(|| Error::unavailable("it is not registered"))?;
-                Connection::connect(&record.data_address, &self.credential).await?
-            }
-        };
-        connection.writer.send_message(&(node, request)).await?;
-        let reply = connection.reader.receive_message().await?;
-        self.update_server(node, |server| server.idle_connections.push((Instant::now(), connection)));
-        Ok(reply)
+    fn open_channel(&self, node: &NodeName, class: CallClass) -> Result<Arc<Channel>> {
+        let record = self.nodes.get_record(node).ok_or_else(|| Error::unavailable("it is not registered"))?;
+        Ok(self.update_server(node, |server| {
+            server.channels.retain(|_, channel| channel.is_open_to(&record));
+            let open_channel = || Arc::new(Channel::open(&record, class, self.credential.clone()));
+            server.channels.entry(class).or_insert_with(open_channel).clone()
+        }))
     }
 
-    /// Every error is `Unavailable`, because another replica may succeed. Cancellation closes the connection.
-    pub async fn send_call<T: DeserializeOwned>(&self, node: &NodeName, request: Request) -> Result<T> {
-        let exchange = tokio::time::timeout(CALL_TIMEOUT, self.exchange_frames(node, &request)).await;
-        let reply = exchange.unwrap_or_else(|_| Err(Error::unavailable(format!("no reply within {CALL_TIMEOUT:?}"))));
+    /// Like `send_call`, but it waits as long as the server answers on the connection.
+    pub async fn send_untimed_call<T>(&self, node: &NodeName, class: CallClass, request: Request) -> Result<T>
+    where
+        T: DeserializeOwned,
+    {
+        let reply = async { self.open_channel(node, class)?.send_call(request).await }.await;
         if reply.is_err() {
-            // The other connections to this server have probably failed too.
-            self.update_server(node, |server| server.idle_connections.clear());
             self.demote_server(node);
         }
         reply.flatten().map_err(Error::unavailable).add_context(|| format!("log server {node}"))
     }
 
-    /// Like `send_call`, but it finishes even if the caller stops waiting, which keeps the connection.
+    /// Every error is `Unavailable`, because another replica may succeed.
+    pub async fn send_call<T: DeserializeOwned>(&self, node: &NodeName, request: Request) -> Result<T> {
+        let call = self.send_untimed_call(node, request.get_class(), request);
+        tokio::time::timeout(CALL_TIMEOUT, call).await.unwrap_or_else(|_| {
+            self.demote_server(node);
+            Err(Error::unavailable(format!("log server {node}: no reply within {CALL_TIMEOUT:?}")))
+        })
+    }
+
+    /// Like `send_call`, but the call is not cancelled if the caller stops waiting.
     pub fn start_call<T>(&self, node: &NodeName, request: Request) -> impl Future<Output = Result<T>> + use<T>
     where
         T: DeserializeOwned + Send + 'static,

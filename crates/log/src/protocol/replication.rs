@@ -10,7 +10,7 @@ use super::messages::{Acknowledgement, Append, Chunk, EpochKey, LeaseRequest, Re
 use super::{LEASE_DURATION, QUORUM_SIZE, REPLICA_COUNT};
 use crate::clock::{BootTime, WallClock};
 
-/// An idle writer renews its lease at this interval.
+/// A writer renews its lease at each multiple of this interval, so that those of one machine share a message.
 const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(500);
 /// A replica is unhealthy once the last message that it acknowledged is this old.
 const RESPONSE_TIMEOUT: Duration = Duration::from_millis(1500);
@@ -52,7 +52,7 @@ pub struct Progress {
     last_chunk_sent_at: BootTime,
     /// Set while chunks are held back to batch or to pace them.
     deferred_until: Option<BootTime>,
-    healthy_until: BootTime,
+    pub healthy_until: BootTime,
     lease_expiry: BootTime,
     /// It lags the server's clock by the delay of the last acknowledgement.
     clock: Option<WallClock>,
@@ -93,7 +93,7 @@ impl Progress {
     fn build_message(&mut self, chunk: Option<Chunk>, commit_lsn: Lsn, lease: LeaseRequest) -> Append {
         self.announced_lsn = commit_lsn;
         if let LeaseRequest::Renew(now) = lease {
-            self.next_heartbeat = now + HEARTBEAT_INTERVAL;
+            self.next_heartbeat = now.get_next_multiple(HEARTBEAT_INTERVAL);
         }
         Append { address: self.address, chunk, commit_lsn, lease }
     }

@@ -26,8 +26,9 @@ const MAX_OBJECTS_PER_JOB: usize = 128;
 /// closed epoch leaves, must not take a link or a disk from the commits.
 const BACKLOG_BYTES_PER_UPLOAD: u64 = 96 << 20;
 const MAX_CONCURRENT_UPLOADS: u64 = 8;
-/// One thread compresses this many blocks, so an object takes at most four threads.
-const BLOCKS_PER_THREAD: usize = (MAX_OBJECT_BYTES / BLOCK_BYTES) as usize / 4;
+/// They compress an object's blocks. One of them is the job's own.
+pub const THREADS_PER_OBJECT: usize = 4;
+const MIN_BLOCKS_PER_THREAD: usize = (MAX_OBJECT_BYTES / BLOCK_BYTES) as usize / THREADS_PER_OBJECT;
 
 /// Encodes the replica's WAL from `start` up to about `MAX_OBJECT_BYTES`, or else `limit`.
 fn build_object(
@@ -50,11 +51,12 @@ fn build_object(
     };
     let mut builder = ObjectBuilder::new(root, start, end_lsn, segment_size);
     std::thread::scope(|scope| {
-        let threads: Vec<_> =
-            ranges.chunks(BLOCKS_PER_THREAD).map(|ranges| scope.spawn(move || compress_blocks(ranges))).collect();
-        for thread in threads {
-            let blocks = thread.join().expect("compression does not panic")?;
-            blocks.into_iter().try_for_each(|block| builder.add_block(block))?;
+        let mut parts = ranges.chunks(ranges.len().div_ceil(THREADS_PER_OBJECT).max(MIN_BLOCKS_PER_THREAD));
+        let first_part = parts.next();
+        let threads: Vec<_> = parts.map(|ranges| scope.spawn(move || compress_blocks(ranges))).collect();
+        let results = threads.into_iter().map(|thread| thread.join().expect("compression does not panic"));
+        for blocks in first_part.map(compress_blocks).into_iter().chain(results) {
+            blocks?.into_iter().try_for_each(|block| builder.add_block(block))?;
         }
         builder.finish_object()
     })

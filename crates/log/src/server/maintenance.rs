@@ -37,7 +37,7 @@ const MAX_PRESSURE_BYTES: u64 = 1 << 30;
 /// Archived WAL that waits for a metadata backup leaves this fraction of the journal's capacity to new commits.
 const RESERVE_DIVISOR: u64 = 4;
 /// Bounds the memory of archiving, because each job holds a few objects.
-const MAX_ARCHIVE_JOBS: usize = 8;
+pub const MAX_ARCHIVE_JOBS: usize = 8;
 
 async fn repeat_journal_step<F: Future<Output = Result<()>>>(
     description: &str,

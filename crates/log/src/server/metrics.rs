@@ -8,6 +8,8 @@ use prometheus_client::registry::Registry;
 pub struct Metrics {
     pub written_bytes: Counter,
     pub failed_writes: Counter,
+    pub accepted_connections: Counter,
+    pub received_messages: Counter,
     pub flush_seconds: Histogram,
     pub journal_bytes: Gauge,
     pub max_journal_bytes: Gauge,
@@ -27,6 +29,8 @@ impl Metrics {
         let metrics = Self {
             written_bytes: Counter::default(),
             failed_writes: Counter::default(),
+            accepted_connections: Counter::default(),
+            received_messages: Counter::default(),
             flush_seconds: Histogram::new(exponential_buckets(0.000_1, 2.0, 14)),
             journal_bytes: register_gauge("journal_bytes", "Size of the journal segments that are in use"),
             max_journal_bytes: register_gauge("max_journal_bytes", "Size of the journal at which appends fail"),
@@ -42,6 +46,12 @@ impl Metrics {
         };
         registry.register("written_bytes", "Bytes written to the journal", metrics.written_bytes.clone());
         registry.register("failed_writes", "Batches of appends that were not stored", metrics.failed_writes.clone());
+        registry.register(
+            "accepted_connections",
+            "Connections of writers and readers",
+            metrics.accepted_connections.clone(),
+        );
+        registry.register("received_messages", "Messages of writers and readers", metrics.received_messages.clone());
         registry.register("flush_seconds", "Time of one write and fdatasync", metrics.flush_seconds.clone());
         metrics
     }

@@ -1,6 +1,8 @@
 //! The log server: it stores appends, serves readers, archives WAL and trims its journal.
 
+mod appends;
 mod archiver;
+mod calls;
 mod capacity;
 mod connection;
 mod decoded;
@@ -27,6 +29,8 @@ use serde::Deserialize;
 use crate::{LogClient, run_blocking};
 
 const JOURNAL_DIRECTORY: &str = "journal";
+/// Includes the main thread.
+const MAX_THREADS: usize = 64;
 
 #[derive(Clone, Debug, Deserialize, Parser)]
 #[serde(default, deny_unknown_fields)]
@@ -51,6 +55,21 @@ impl Default for Config {
     fn default() -> Self {
         Self::parse_from(["log-server"])
     }
+}
+
+/// Limits a process that runs only a log server to `MAX_THREADS`, on any machine and at any number of clients.
+pub fn configure_runtime(builder: &mut tokio::runtime::Builder) {
+    /// For journal maintenance and name resolution.
+    const SPARE_BLOCKING_THREADS: usize = 4;
+    const BLOCKING_THREADS: usize = calls::MAX_RECOVERY_THREADS
+        + calls::MAX_READER_THREADS
+        + maintenance::MAX_ARCHIVE_JOBS
+        + SPARE_BLOCKING_THREADS;
+    const COMPRESSION_THREADS: usize = maintenance::MAX_ARCHIVE_JOBS * (archiver::THREADS_PER_OBJECT - 1);
+    const WORKER_THREADS: usize =
+        MAX_THREADS - 1 - appends::APPEND_THREAD_COUNT - BLOCKING_THREADS - COMPRESSION_THREADS;
+    let core_count = std::thread::available_parallelism().map_or(1, usize::from);
+    builder.worker_threads(core_count.min(WORKER_THREADS)).max_blocking_threads(BLOCKING_THREADS);
 }
 
 /// Returns only on failure. Dropping the future stops the server.

@@ -129,7 +129,7 @@ pub async fn complete_local_replica(
         run_blocking(move || {
             let chunks: Vec<_> = chunks.iter().map(|chunk| (address.epoch, chunk)).collect();
             // The journal's limit applies, because no takeover waits for this copy.
-            store.store_chunks(&branch, &chunks, Origin::Writer)
+            store.store_chunks(&chunks, Origin::Writer)
         })
         .await?;
     }

@@ -9,7 +9,8 @@ use std::sync::atomic::AtomicU64;
 use branchline_metadata::TableCache;
 use branchline_metadata::records::{ArchiveRecord, LogServerIdentity};
 use branchline_types::{BranchId, Error, Lsn, Result, ResultExt};
-use parking_lot::{Condvar, MappedMutexGuard, Mutex, MutexGuard, RwLock};
+use parking_lot::{MappedMutexGuard, Mutex, MutexGuard, RwLock};
+use tokio::sync::oneshot;
 
 use super::decoded::DecodedWal;
 use super::journal::{Journal, Origin};
@@ -21,10 +22,19 @@ use crate::protocol::messages::{Chunk, EpochKey, ReplicaAddress};
 use crate::protocol::replica::{BranchReplicas, Replica, ServerProcess};
 use crate::request::clip_bytes;
 
+/// A call that waits until the replica at `address` is readable after `lsn`.
+struct WaitingReader {
+    address: ReplicaAddress,
+    lsn: Lsn,
+    recorded_end: Option<Lsn>,
+    /// Dropping it wakes the call.
+    waker: oneshot::Sender<()>,
+}
+
 pub struct Branch {
     pub replicas: Mutex<BranchReplicas<Location>>,
-    /// Signalled when more WAL may be readable.
-    pub changed: Condvar,
+    /// Locked before `replicas`.
+    waiting_readers: Mutex<Vec<WaitingReader>>,
     pub decoded: Mutex<DecodedWal>,
     /// WAL below this LSN is archived as soon as it is readable.
     pub requested_archive_lsn: AtomicU64,
@@ -33,6 +43,21 @@ pub struct Branch {
 impl Branch {
     pub fn lock_replica(&self, address: &ReplicaAddress) -> MappedMutexGuard<'_, Replica<Location>> {
         MutexGuard::map(self.replicas.lock(), |replicas| replicas.open_replica(address.epoch, address.base_lsn))
+    }
+
+    /// Returns once committed WAL after `lsn` is readable. `recorded_end` is the epoch's end in etcd.
+    pub async fn wait_for_wal(&self, address: &ReplicaAddress, lsn: Lsn, recorded_end: Option<Lsn>) {
+        let (waker, wakeup) = oneshot::channel();
+        self.waiting_readers.lock().push(WaitingReader { address: *address, lsn, recorded_end, waker });
+        self.wake_readers();
+        wakeup.await.ok();
+    }
+
+    /// Wakes only the calls whose WAL is readable, so a heartbeat wakes none. It also forgets the cancelled ones.
+    pub fn wake_readers(&self) {
+        self.waiting_readers.lock().retain(|WaitingReader { address, lsn, recorded_end, waker }| {
+            !waker.is_closed() && self.lock_replica(address).get_readable_lsn(*recorded_end) <= *lsn
+        });
     }
 
     /// Reads the contiguous chunks that overlap `range`, as far as the replica has them.
@@ -89,9 +114,7 @@ impl Store {
         let identity = LogServerIdentity { disk: journal.get_disk_identity(), process: rand::random() };
         let process = ServerProcess { identity, started_at: BootTime::now() };
         let store = Self { journal, metrics, process, archives, branches: RwLock::default() };
-        let insert_chunk = |epoch: EpochKey, chunk| {
-            store.open_branch(epoch.branch).replicas.lock().open_replica(epoch, Lsn::ZERO).insert_chunk(chunk);
-        };
+        let insert_chunk = |epoch, chunk| store.update_replica(epoch, |replica| replica.insert_chunk(chunk));
         store.journal.replay_segments(insert_chunk).add_context(|| &context)?;
         Ok(store)
     }
@@ -108,7 +131,7 @@ impl Store {
         let replicas = Mutex::new(BranchReplicas::new(self.process, archived));
         let branch = Arc::new(Branch {
             replicas,
-            changed: Condvar::new(),
+            waiting_readers: Mutex::default(),
             decoded: Mutex::default(),
             requested_archive_lsn: AtomicU64::new(0),
         });
@@ -122,24 +145,26 @@ impl Store {
         populated.map(|(id, branch)| (*id, branch.clone())).collect()
     }
 
-    /// Makes chunks of `branch` durable and adds them to their replicas. After an error, those refuse their writers.
-    pub fn store_chunks(&self, branch: &Branch, chunks: &[(EpochKey, &Chunk)], origin: Origin) -> Result<()> {
-        let result = self.journal.store_chunks(chunks, origin);
-        let mut replicas = branch.replicas.lock();
-        match result {
+    /// Makes chunks durable and adds them to their replicas. After an error, those refuse their writers.
+    pub fn store_chunks(&self, chunks: &[(EpochKey, &Chunk)], origin: Origin) -> Result<()> {
+        match self.journal.store_chunks(chunks, origin) {
             Ok(stored_chunks) => {
                 for ((epoch, _), chunk) in chunks.iter().zip(stored_chunks) {
-                    replicas.open_replica(*epoch, Lsn::ZERO).insert_chunk(chunk);
+                    self.update_replica(*epoch, |replica| replica.insert_chunk(chunk));
                 }
                 Ok(())
             }
             Err(error) => {
                 self.metrics.failed_writes.inc();
-                chunks
-                    .iter()
-                    .for_each(|(epoch, _)| replicas.open_replica(*epoch, Lsn::ZERO).record_failed_write(error.clone()));
+                for (epoch, _) in chunks {
+                    self.update_replica(*epoch, |replica| replica.record_failed_write(error.clone()));
+                }
                 Err(error)
             }
         }
+    }
+
+    fn update_replica(&self, epoch: EpochKey, update: impl FnOnce(&mut Replica<Location>)) {
+        update(self.open_branch(epoch.branch).replicas.lock().open_replica(epoch, Lsn::ZERO));
     }
 }

@@ -19,6 +19,7 @@ use object_store::memory::InMemory;
 use object_store::throttle::{ThrottleConfig, ThrottledStore};
 use parking_lot::Mutex;
 use prometheus_client::registry::Registry;
+use serde::de::DeserializeOwned;
 use tempfile::TempDir;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
@@ -28,8 +29,9 @@ use tokio_util::task::AbortOnDropHandle;
 
 use super::etcd::FaultyStore;
 use super::workload::{Observer, SEGMENT_SIZE, START, TestWriter};
+use crate::client::channel::Channel;
 use crate::protocol::messages::{Inventory, ReplicaAddress, ReplicaStatus};
-use crate::request::{ReplicaRequest, Request};
+use crate::request::{ConnectionKind, ReplicaRequest, Request};
 use crate::{Config, LogClient, LogWriter, run_service};
 
 const TEST_TIMEOUT: Duration = Duration::from_secs(60);
@@ -239,10 +241,14 @@ impl Cluster {
     }
 
     pub fn has_degraded_epochs(&self, index: usize) -> bool {
+        self.get_metric(index, "degraded_epochs") > 0
+    }
+
+    pub fn get_metric(&self, index: usize, name: &str) -> u64 {
         let metrics = self.servers[index].as_ref().expect("the server runs").metrics.lock();
         let mut text = String::new();
         prometheus_client::encoding::text::encode(&mut text, &metrics).unwrap();
-        !text.contains("degraded_epochs 0")
+        text.lines().find_map(|line| line.strip_prefix(&format!("log_{name} "))).unwrap().parse().unwrap()
     }
 
     pub async fn drain_server(&self, index: usize) {
@@ -280,21 +286,19 @@ impl Cluster {
         let epoch = self.get_open_epoch(branch).await;
         let name = format_server_name(index);
         let replica_index = epoch.replicas.iter().position(|replica| replica.node == name).unwrap();
-        let request = ReplicaRequest::GetStatus { should_seal };
-        let mut connection = self.connect_to_server(index, &self.context.issue_node_credential()).await;
-        connection
-            .writer
-            .send_message(&(name, Request::Replica(ReplicaAddress::new(branch, &epoch, replica_index), request)))
-            .await
-            .unwrap();
-        connection.reader.receive_message::<Result<ReplicaStatus>>().await.unwrap().unwrap()
+        let address = ReplicaAddress::new(branch, &epoch, replica_index);
+        self.call_server(index, Request::Replica(address, ReplicaRequest::GetStatus { should_seal })).await
+    }
+
+    async fn call_server<T: DeserializeOwned>(&self, index: usize, request: Request) -> T {
+        let node = self.client.get_nodes().get_record(&format_server_name(index)).unwrap();
+        let channel = Channel::open(&node, request.get_class(), self.context.issue_node_credential().into());
+        channel.send_call(request).await.unwrap().unwrap()
     }
 
     /// Returns the end of the last chunk of `branch` in one server's journal.
     pub async fn get_stored_end(&self, branch: BranchId, index: usize) -> Lsn {
-        let mut connection = self.connect_to_server(index, &self.context.issue_node_credential()).await;
-        connection.writer.send_message(&(format_server_name(index), Request::ListEpochs(branch))).await.unwrap();
-        let inventory = connection.reader.receive_message::<Result<Inventory>>().await.unwrap().unwrap();
+        let inventory: Inventory = self.call_server(index, Request::ListEpochs(branch)).await;
         inventory.epochs.iter().map(|(_, range)| range.end).max().unwrap_or_default()
     }
 
@@ -305,7 +309,7 @@ impl Cluster {
 
     pub async fn start_appends(&self, index: usize) -> Connection {
         let mut connection = self.connect_to_server(index, &self.context.issue_node_credential()).await;
-        connection.writer.send_message(&(format_server_name(index), Request::StartAppends)).await.unwrap();
+        connection.writer.send_message(&(format_server_name(index), ConnectionKind::Appends)).await.unwrap();
         connection.reader.receive_frame().await.unwrap();
         connection
     }

@@ -16,8 +16,9 @@ use super::workload::START;
 use crate::Config;
 use crate::clock::BootTime;
 use crate::protocol::QUORUM_SIZE;
-use crate::protocol::messages::{Append, AppendReply, LeaseRequest, ReplicaAddress};
+use crate::protocol::messages::{Append, LeaseRequest, ReplicaAddress};
 use crate::protocol::recoverer::Network;
+use crate::request::{AppendFrame, AppendReplyFrame};
 
 #[tokio::test(flavor = "multi_thread")]
 async fn an_erased_server_does_not_undo_a_seal() {
@@ -43,8 +44,8 @@ async fn an_erased_server_does_not_undo_a_seal() {
         let address = ReplicaAddress::new(branch, &epoch, replica_index.unwrap());
         let append = Append { address, chunk: None, commit_lsn: end.lsn, lease: LeaseRequest::Renew(BootTime::now()) };
         let mut connection = cluster.start_appends(index).await;
-        connection.writer.send_message(&append).await.unwrap();
-        assert!(connection.reader.receive_message::<AppendReply>().await.unwrap().result.is_err());
+        connection.writer.send_message(&AppendFrame::from([(0, append)])).await.unwrap();
+        assert!(connection.reader.receive_message::<AppendReplyFrame>().await.unwrap()[0].1.result.is_err());
     }
 }
 

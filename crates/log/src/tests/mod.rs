@@ -2,6 +2,7 @@
 
 mod cluster;
 mod etcd;
+mod fan_out;
 mod faults;
 mod formats;
 mod lost_wal;

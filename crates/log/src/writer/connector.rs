@@ -1,17 +1,19 @@
 //! Connects a writer to the log servers that it may use.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use branchline_metadata::records::{EpochReplica, NodeRecord};
-use branchline_types::{BranchId, Error, NodeName, Result};
+use branchline_types::{BranchId, NodeName, Result};
+use branchline_wire::Credential;
 use futures::StreamExt;
 use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
-use tokio::sync::oneshot;
 use tokio::time::{Instant, timeout_at};
 
 use super::link::Link;
 use super::placement::{Score, spread_servers};
+use super::threads::ThreadHandle;
 use crate::LogClient;
 use crate::protocol::{QUORUM_SIZE, REPLICA_COUNT};
 
@@ -19,40 +21,37 @@ use crate::protocol::{QUORUM_SIZE, REPLICA_COUNT};
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
 const CONNECT_GRACE_PERIOD: Duration = Duration::from_millis(100);
 
-/// Opens connections on threads of their own, because a paused server blocks the handshake.
+type Attempt = BoxFuture<'static, (NodeName, Result<Arc<Link>>)>;
+
 pub struct Connector {
-    client: LogClient,
+    credential: Credential,
     branch: BranchId,
-    attempts: FuturesUnordered<BoxFuture<'static, (NodeName, Result<Link>)>>,
+    attempts: FuturesUnordered<Attempt>,
     pending_nodes: Vec<NodeName>,
 }
 
 impl Connector {
     pub fn new(client: &LogClient, branch: BranchId) -> Self {
-        Self { client: client.clone(), branch, attempts: FuturesUnordered::new(), pending_nodes: Vec::new() }
+        let credential = client.get_context().issue_node_credential();
+        Self { credential, branch, attempts: FuturesUnordered::new(), pending_nodes: Vec::new() }
     }
 
-    fn start_attempt(&mut self, server: &NodeRecord) -> Result<()> {
+    fn start_attempt(&mut self, thread: &ThreadHandle, server: &NodeRecord) {
         if !self.pending_nodes.contains(&server.name) {
-            let name = server.name.clone();
-            let node = server.name.clone();
-            let address = server.data_address.clone();
-            let credential = self.client.get_context().issue_node_credential();
-            let (sender, receiver) = oneshot::channel();
-            std::thread::Builder::new().spawn(move || sender.send(Link::connect(&node, &address, &credential)).ok())?;
+            let (name, attempt) = (server.name.clone(), thread.reach_server(server, &self.credential));
             self.pending_nodes.push(name.clone());
-            self.attempts.push(Box::pin(async { (name, receiver.await.map_err(Error::internal).flatten()) }));
+            self.attempts.push(Box::pin(async { (name, attempt.await) }));
         }
-        Ok(())
     }
 
     /// Connects to the best servers in `ranked` that are not among `connected`, and passes each link to `accept`.
     pub async fn connect_servers(
         &mut self,
+        thread: &ThreadHandle,
         ranked: &[&NodeRecord],
         mut connected: Vec<NodeName>,
-        mut accept: impl FnMut(NodeName, Link),
-    ) -> Result<()> {
+        mut accept: impl FnMut(Arc<Link>),
+    ) {
         let mut candidates = ranked.to_vec();
         let mut deadline = Instant::now() + CONNECT_TIMEOUT;
         // An attempt from an earlier round that is still pending suggests a paused server.
@@ -60,19 +59,19 @@ impl Connector {
         loop {
             let mut missing = spread_servers(&candidates, REPLICA_COUNT);
             missing.retain(|server| !connected.contains(&server.name));
-            missing.iter().try_for_each(|server| self.start_attempt(server))?;
+            missing.iter().for_each(|server| self.start_attempt(thread, server));
             if connected.len() >= QUORUM_SIZE {
                 deadline = deadline.min(Instant::now() + CONNECT_GRACE_PERIOD);
             }
             if missing.is_empty() {
-                return Ok(());
+                return;
             }
-            let Ok(Some((node, result))) = timeout_at(deadline, self.attempts.next()).await else { return Ok(()) };
+            let Ok(Some((node, result))) = timeout_at(deadline, self.attempts.next()).await else { return };
             self.pending_nodes.retain(|pending| *pending != node);
             match result {
                 Ok(link) => {
-                    connected.push(node.clone());
-                    accept(node, link);
+                    connected.push(node);
+                    accept(link);
                 }
                 Err(error) => {
                     tracing::debug!(branch = %self.branch, %node, %error, "cannot connect to a log server");
@@ -86,7 +85,7 @@ impl Connector {
 /// Returns the best replica set among the servers in `ranked` that `find_link` knows.
 pub fn select_replicas<'a>(
     ranked: &[&NodeRecord],
-    find_link: impl Fn(&NodeName) -> Option<&'a Link>,
+    find_link: impl Fn(&NodeName) -> Option<&'a Arc<Link>>,
 ) -> (Vec<EpochReplica>, Score) {
     let connected: Vec<_> = ranked.iter().copied().filter(|server| find_link(&server.name).is_some()).collect();
     let servers = spread_servers(&connected, REPLICA_COUNT);

@@ -15,7 +15,7 @@ use super::transport::Transport;
 use crate::LogClient;
 use crate::clock::BootTime;
 
-/// Without commits, the check runs at this interval.
+/// Without commits, the check runs at this interval until that WAL is archived.
 const CHECK_INTERVAL: Duration = Duration::from_secs(1);
 const RETRY_DELAY: Duration = Duration::from_millis(250);
 /// A writer stops if no holder of that WAL answers for this long, because its lease prevents a forced recovery.
@@ -90,7 +90,16 @@ pub async fn wait_for_missing_wal(
             let append = transport.wait_until(|state| (state.protocol.get_end_lsn() > end_lsn).then_some(()));
             timeout(CHECK_INTERVAL, append).await.ok();
         } else {
-            timeout(CHECK_INTERVAL, recorded_log.clone().changed()).await.ok();
+            let has_new_log =
+                || client.get_logs().get_record(&branch).is_some_and(|cached| cached.revision > log.revision);
+            let is_archived =
+                || ancestry.as_ref().is_some_and(|ancestry| client.is_earlier_wal_archived(&log, ancestry));
+            let mut recorded_log = recorded_log.clone();
+            tokio::select! {
+                _ = recorded_log.changed() => {}
+                () = client.get_logs().wait_until(|_| has_new_log().then_some(())) => {}
+                () = sleep(CHECK_INTERVAL), if is_undecidable || !is_archived() => {}
+            }
         }
     }
 }

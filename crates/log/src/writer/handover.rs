@@ -58,7 +58,7 @@ impl Successor {
 
     /// Does not wait: the observer gets the first lease after one round trip, or a failure if the epoch was sealed.
     pub fn accept_handover(self, handover: Handover) -> Result<LogWriter> {
-        let PreparedWriter { client, branch, observer, connector, links, .. } = self.writer;
+        let PreparedWriter { client, branch, observer, connector, thread, links, .. } = self.writer;
         let start = handover.get_end();
         let log: LogRecord = serde_json::from_str(&handover.log_json).map_err(Error::invalid_input)?;
         let epoch = log.get_open_epoch().filter(|_| handover.successor_id == self.id);
@@ -67,8 +67,8 @@ impl Successor {
         let protocol = WriterState::resume_epoch(branch, epoch, handover.epoch, segment_size, BootTime::now());
         let tag = WriterTag::from_nonce(epoch.nonce);
         let observer = client.register_writer(branch, tag, observer);
-        let transport = StopOnDrop(Transport::start(protocol, observer)?);
-        transport.0.update_state(|state| links.into_iter().for_each(|(node, link)| state.insert_link(node, link)));
+        let transport = StopOnDrop(Transport::start(thread, protocol, observer));
+        transport.0.update_state(|state| links.into_values().for_each(|link| state.insert_link(link)));
         let compute = epoch.writer;
         let recorder = Recorder { client, compute, tag, log: Versioned { value: log, revision: handover.revision } };
         Ok(LogWriter::start_supervisor(start, transport, recorder, connector))
@@ -83,7 +83,7 @@ impl LogWriter {
         let recorder = self.lock_recorder().await?;
         let stop_writer = |state: &mut State| state.protocol.hand_over_epoch().inspect(|_| state.is_stopped = true);
         let epoch = self.wait_for_quorum("the last commits", stop_writer).await?;
-        self.stop_io_thread().await?;
+        self.stop_transport().await?;
         recorder.client.record_handover(recorder.log.branch);
         recorder.retain_last_chunks(&self.transport.0);
         let log_json = serde_json::to_string(&recorder.log.value).expect("records serialize as JSON");

@@ -1,14 +1,17 @@
 //! The writer of a branch's log, which runs in the compute agent.
 
 mod connector;
+mod driver;
 mod earlier_wal;
 mod handover;
 mod io_thread;
 mod link;
+mod migration;
 mod placement;
 mod recorder;
 mod source;
 mod supervisor;
+mod threads;
 mod transport;
 
 use std::collections::{BTreeMap, HashMap};
@@ -33,6 +36,8 @@ use self::recorder::Recorder;
 pub use self::source::Batcher;
 pub use self::source::{SourceEvent, WalSource};
 use self::supervisor::Supervisor;
+use self::threads::ThreadHandle;
+pub use self::threads::WriterThreads;
 use self::transport::{State, Transport};
 use crate::LogClient;
 use crate::client::Backoff;
@@ -44,7 +49,7 @@ use crate::protocol::{MAX_CLOCK_SKEW, QUORUM_SIZE};
 /// Bounds the waits for a first lease and for the last commits.
 const QUORUM_TIMEOUT: Duration = Duration::from_secs(5);
 
-/// Called in order from the writer's one I/O thread. The methods must not block.
+/// Called in order from an I/O thread, which other writers share. The methods must not block.
 pub trait WriterObserver: Send + Sync + 'static {
     /// Every byte below `durable_lsn` is fsynced on a quorum. `position` follows the last whole record below it.
     fn report_commit(&self, durable_lsn: Lsn, position: LogPosition);
@@ -68,7 +73,8 @@ struct PreparedWriter {
     compute: ComputeId,
     observer: Arc<dyn WriterObserver>,
     connector: Connector,
-    links: BTreeMap<NodeName, Link>,
+    thread: Arc<ThreadHandle>,
+    links: BTreeMap<NodeName, Arc<Link>>,
 }
 
 impl PreparedWriter {
@@ -84,8 +90,11 @@ impl PreparedWriter {
         let ranked = rank_servers(branch, records.iter().map(|record| &record.value), members);
         let mut connector = Connector::new(client, branch);
         let mut links = BTreeMap::new();
-        connector.connect_servers(&ranked, Vec::new(), |node, link| drop(links.insert(node, link))).await?;
-        Ok(Self { client: client.clone(), branch, compute, observer, connector, links })
+        let thread = client.get_writer_threads().select_thread(false)?;
+        connector
+            .connect_servers(&thread, &ranked, Vec::new(), |link| drop(links.insert(link.node.clone(), link)))
+            .await;
+        Ok(Self { client: client.clone(), branch, compute, observer, connector, thread, links })
     }
 
     /// `closed` is `log` with its open epoch, if any, closed.
@@ -95,7 +104,7 @@ impl PreparedWriter {
         closed: LogRecord,
         authority: Transaction,
     ) -> Result<LogWriter> {
-        let Self { client, branch, compute, observer, connector, links } = self;
+        let Self { client, branch, compute, observer, connector, thread, links } = self;
         let start = closed.get_next_start();
         wait_for_clock(start.position.commit_time).await?;
         let records = client.get_nodes().list_records(&());
@@ -112,11 +121,11 @@ impl PreparedWriter {
         let protocol = WriterState::new(branch, start, SegmentSize::new(log.wal_segment_bytes)?);
         let tag = WriterTag(rand::random());
         let observer = client.register_writer(branch, tag, observer);
-        let transport = StopOnDrop(Transport::start(protocol, observer)?);
+        let transport = StopOnDrop(Transport::start(thread, protocol, observer));
         let mut recorder = Recorder { client: client.clone(), compute, tag, log };
         // The request for the first lease travels while etcd records the epoch.
         let proposal = transport.0.update_state(|state| {
-            links.into_iter().for_each(|(node, link)| state.insert_link(node, link));
+            links.into_values().for_each(|link| state.insert_link(link));
             let proposal = recorder.propose_epoch(state, closed, replicas);
             assert!(state.protocol.submit_proposal(), "a first epoch needs no lease before it is recorded");
             proposal
@@ -245,7 +254,7 @@ impl LogWriter {
         self.incarnation
     }
 
-    /// Sends raw WAL from the calling thread, without blocking. `lsn` is the end of the previous append, and `bytes`
+    /// Appends raw WAL, without blocking. `lsn` is the end of the previous append, and `bytes`
     /// may end inside a record. The caller bounds its uncommitted bytes.
     pub fn append_wal(&self, lsn: Lsn, bytes: &[u8]) -> Result<()> {
         let transport = &self.transport.0;
@@ -253,7 +262,12 @@ impl LogWriter {
             let lsn = lsn + (index * MAX_CHUNK_BYTES) as u64;
             let encoding = transport.state.lock().select_encoding(part.len());
             let payload = Payload::encode_bytes(Bytes::copy_from_slice(part), encoding);
-            transport.append_wal(|protocol| protocol.append_chunk(lsn, payload, WallClock::read_local()))?;
+            transport.update_state(|State { protocol, outbox, .. }| {
+                protocol.append_chunk(lsn, payload, WallClock::read_local())?;
+                // The chunk leaves even if the writer stops before the I/O thread runs.
+                protocol.emit_messages(BootTime::now(), |node, append| outbox.push((node.clone(), append)));
+                Ok::<_, Error>(())
+            })?;
         }
         Ok(())
     }
@@ -284,7 +298,7 @@ impl LogWriter {
     }
 
     /// Returns once the observer knows that the lease is revoked.
-    async fn stop_io_thread(&self) -> Result<()> {
+    async fn stop_transport(&self) -> Result<()> {
         self.transport.0.update_state(stop_writer);
         let is_stopped = |state: &State| state.links.is_empty() && state.reported.lease_expiry == BootTime::ZERO;
         self.wait_for_quorum("a release", |state| is_stopped(state).then_some(())).await
@@ -306,7 +320,7 @@ impl LogWriter {
             tracing::warn!(branch = %recorder.log.branch, error = %missing.error, "the last commits are unconfirmed");
         }
         last_commits?;
-        self.stop_io_thread().await?;
+        self.stop_transport().await?;
         recorder.retain_last_chunks(transport);
         let end = transport.state.lock().protocol.get_commit_state().commit;
         let mut closed = recorder.log.value.clone();

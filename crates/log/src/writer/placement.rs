@@ -52,6 +52,12 @@ impl Score {
     pub const BEST: Self =
         Self { healthy_count: REPLICA_COUNT, staying_count: REPLICA_COUNT, domain_count: REPLICA_COUNT };
 
+    /// Returns the score of three healthy servers that are spread as widely as the log servers among `nodes` allow.
+    pub fn compute_target<'a>(nodes: impl Iterator<Item = &'a NodeRecord>) -> Self {
+        let servers = nodes.filter(|node| node.role == NodeRole::LogServer && !node.is_draining);
+        Self { domain_count: count_domains(servers).min(REPLICA_COUNT), ..Self::BEST }
+    }
+
     pub fn new(healthy_servers: &[&NodeRecord]) -> Self {
         let staying_count = healthy_servers.iter().filter(|server| !server.is_draining).count();
         let domain_count = count_domains(healthy_servers.iter().copied());

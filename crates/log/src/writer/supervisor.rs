@@ -8,10 +8,11 @@ use branchline_metadata::Versioned;
 use branchline_metadata::records::{EpochReplica, LogRecord, NodeRecord};
 use branchline_types::{BranchId, Error, NodeName, Result};
 use tokio::sync::{Mutex, watch};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep};
 
 use super::connector::{Connector, select_replicas};
 use super::earlier_wal::wait_for_missing_wal;
+use super::migration::migrate_writer;
 use super::placement::{Score, rank_servers};
 use super::recorder::Recorder;
 use super::transport::{State, Transport};
@@ -21,7 +22,8 @@ use crate::protocol::QUORUM_SIZE;
 use crate::protocol::messages::EpochKey;
 use crate::protocol::writer::ReplicaState;
 
-/// The supervisor looks for better log servers at this interval, and soon after a failure.
+/// While better log servers may exist, the supervisor looks for them soon after a failure, and at each multiple of this
+/// interval. The writers of a process thereby share their connection attempts.
 const REPAIR_INTERVAL: Duration = Duration::from_millis(250);
 const MIN_REPAIR_INTERVAL: Duration = Duration::from_millis(20);
 /// A server that refused appends is not chosen for this long, unless the quorum needs it.
@@ -62,6 +64,16 @@ fn find_better_replicas(state: &State, ranked: &[&NodeRecord]) -> Option<Vec<Epo
     (replicas.len() >= QUORUM_SIZE && score > current_score).then_some(replicas)
 }
 
+/// True if no set of servers could be better than the writer's healthy replicas.
+fn has_best_servers(client: &LogClient, transport: &Transport) -> bool {
+    let (nodes, now) = (client.get_nodes(), BootTime::now());
+    let replicas = transport.state.lock().protocol.get_replicas().to_vec();
+    let healthy_replicas = replicas.iter().filter(|replica| replica.is_healthy(now));
+    let records: Vec<_> = healthy_replicas.filter_map(|replica| nodes.get_record(&replica.node)).collect();
+    let score = Score::new(&records.iter().map(|record| &record.value).collect::<Vec<_>>());
+    score == Score::BEST || score >= Score::compute_target(nodes.list_records(&()).iter().map(|record| &record.value))
+}
+
 impl Supervisor {
     /// Returns once the writer has stopped.
     pub async fn supervise_epochs(mut self) {
@@ -70,6 +82,7 @@ impl Supervisor {
         tokio::select! {
             biased;
             () = self.repair_epochs() => {}
+            never = migrate_writer(&client, &transport) => match never {},
             error = wait_for_missing_wal(&client, &transport, recorded_log) => {
                 transport.update_state(|state| state.protocol.record_failure(error));
             }
@@ -84,7 +97,16 @@ impl Supervisor {
                 tracing::warn!(branch = %self.branch, %error, "cannot move to other log servers");
             }
             sleep(MIN_REPAIR_INTERVAL).await;
-            timeout(REPAIR_INTERVAL, self.transport.degraded.notified()).await.ok();
+            let (client, transport) = (&self.client, &self.transport);
+            let wait_for_next_repair = async {
+                client.get_nodes().wait_until(|_| (!has_best_servers(client, transport)).then_some(())).await;
+                let now = BootTime::now();
+                sleep(now.get_next_multiple(REPAIR_INTERVAL).get_duration_since(now)).await;
+            };
+            tokio::select! {
+                () = transport.degraded.notified() => {}
+                () = wait_for_next_repair => {}
+            }
         }
     }
 
@@ -128,8 +150,7 @@ impl Supervisor {
         let members = self.classify_members();
         let nodes = self.client.get_nodes();
         let transport = &self.transport;
-        let healthy: Vec<_> = members.healthy.iter().filter_map(|node| nodes.get_record(node)).collect();
-        if Score::new(&healthy.iter().map(|record| &record.value).collect::<Vec<_>>()) == Score::BEST {
+        if has_best_servers(&self.client, transport) {
             return Ok(());
         }
         let records = nodes.list_records(&());
@@ -137,8 +158,9 @@ impl Supervisor {
         ranked.retain(|server| self.is_candidate(&server.name, &members));
         ranked.sort_by_key(|server| members.failed.contains(&server.name));
         let connected = transport.state.lock().links.keys().cloned().collect();
-        let insert_link = |node, link| transport.update_state(|state| state.insert_link(node, link));
-        self.connector.connect_servers(&ranked, connected, insert_link).await?;
+        let thread = transport.state.lock().thread.clone();
+        let insert_link = |link| transport.update_state(|state| state.insert_link(link));
+        self.connector.connect_servers(&thread, &ranked, connected, insert_link).await;
         if find_better_replicas(&transport.state.lock(), &ranked).is_none() {
             return Ok(());
         }

@@ -1,30 +1,38 @@
-//! Connects `protocol::writer` to sockets.
-//!
-//! Any thread that appends also sends, without blocking. The I/O thread sends whatever a full socket did not take.
+//! The state that a writer's tasks share with its I/O thread, which alone uses the sockets.
 
 use std::collections::BTreeMap;
-use std::os::fd::OwnedFd;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 
-use branchline_types::{NodeName, Result};
+use branchline_types::NodeName;
 use parking_lot::Mutex;
-use rustix::event::{EventfdFlags, eventfd};
 use tokio::sync::Notify;
 
-use super::io_thread::IoThread;
+use super::driver::WriterDriver;
 use super::link::Link;
+use super::migration::Destination;
+use super::threads::{Command, ThreadHandle};
 use super::{WalSource, WriterObserver};
-use crate::clock::BootTime;
 use crate::payload::Encoding;
 use crate::protocol::messages::Append;
 use crate::protocol::writer::{CommitState, MAX_CHUNK_BYTES, WriterState};
+use crate::request::WriterId;
+
+static NEXT_WRITER_ID: AtomicU64 = AtomicU64::new(0);
 
 /// With this much WAL in flight, the links or the disks bound the rate. It is half of what a source may have in flight.
 const LINK_BACKLOG_BYTES: u64 = 4 << 20;
 
 pub struct State {
     pub protocol: WriterState,
-    pub links: BTreeMap<NodeName, Link>,
+    pub thread: Arc<ThreadHandle>,
+    /// All belong to `thread`.
+    pub links: BTreeMap<NodeName, Arc<Link>>,
+    /// Messages for `links`, which precede those that the I/O thread emits.
+    pub outbox: Vec<(NodeName, Append)>,
+    pub is_busy: bool,
+    /// Until the I/O thread moves the writer there.
+    pub destination: Option<Destination>,
     /// What the observer has been told.
     pub reported: CommitState,
     /// True if the writer was stopped on purpose, which is not reported as a failure.
@@ -45,27 +53,26 @@ impl State {
         self.links.values().map(|link| link.encoding).max().unwrap_or(Encoding::Raw)
     }
 
-    fn count_blocked_links(&self) -> usize {
-        self.links.values().filter(|link| link.is_blocked).count()
+    pub fn is_misplaced(&self) -> bool {
+        self.is_busy == self.thread.is_shared()
     }
 
-    pub fn send_messages(&mut self, emit: impl FnOnce(&mut WriterState, &mut dyn FnMut(&NodeName, Append))) {
-        emit(&mut self.protocol, &mut |node, append| {
-            if let Some(link) = self.links.get_mut(node) {
-                link.writer.queue_message(&append);
-            }
-        });
-        self.links.values_mut().for_each(Link::flush_frames);
+    /// Changes threads, unless the destination lacks a link to one of the writer's server processes.
+    pub fn adopt_destination(&mut self) {
+        let Some(Destination { thread, links }) = self.destination.take() else { return };
+        if links.iter().map(|link| link.identity).eq(self.links.values().map(|link| link.identity)) {
+            self.thread = thread;
+            links.into_iter().for_each(|link| self.insert_link(link));
+        }
     }
 
-    pub fn send_due_messages(&mut self, now: BootTime) {
-        self.send_messages(|protocol, send| protocol.emit_messages(now, send));
-    }
-
-    pub fn insert_link(&mut self, node: NodeName, link: Link) {
-        self.protocol.handle_connection(&node, Some(link.identity));
-        // A prepared link has been silent since it was opened.
-        self.links.insert(node, Link { last_received_at: BootTime::now(), ..link });
+    /// Ignores a link of a thread that the writer has left.
+    pub fn insert_link(&mut self, link: Arc<Link>) {
+        if link.thread_index == self.thread.index {
+            self.outbox.retain(|(node, _)| *node != link.node);
+            self.protocol.handle_connection(&link.node, Some(link.identity));
+            self.links.insert(link.node.clone(), link);
+        }
     }
 
     pub fn remove_link(&mut self, node: &NodeName) {
@@ -75,51 +82,37 @@ impl State {
 }
 
 pub struct Transport {
+    pub id: WriterId,
     pub state: Mutex<State>,
     /// Signalled after each round of the I/O thread.
     pub progress: Notify,
-    /// Signalled after a link or a replica failed.
+    /// Signalled after a link or a replica failed, or the number of healthy replicas changed.
     pub degraded: Notify,
-    pub waker: OwnedFd,
+    /// Signalled while `State::is_misplaced`.
+    pub misplaced: Notify,
 }
 
 impl Transport {
-    /// The I/O thread runs until `protocol` fails or is stopped.
-    pub fn start(protocol: WriterState, observer: Arc<dyn WriterObserver>) -> Result<Arc<Self>> {
-        let state = State {
-            reported: protocol.get_commit_state(),
-            protocol,
-            links: BTreeMap::new(),
-            is_stopped: false,
-            new_source: None,
-        };
-        let waker = eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK).map_err(std::io::Error::from)?;
-        let transport =
-            Arc::new(Self { state: Mutex::new(state), progress: Notify::new(), degraded: Notify::new(), waker });
-        let io_thread = IoThread::new(transport.clone(), observer);
-        std::thread::Builder::new().name("log-writer".into()).spawn(move || io_thread.run_loop())?;
-        Ok(transport)
+    /// An I/O thread drives the writer until `protocol` fails or is stopped.
+    pub fn start(thread: Arc<ThreadHandle>, protocol: WriterState, observer: Arc<dyn WriterObserver>) -> Arc<Self> {
+        let mailbox = thread.mailbox.clone();
+        let reported = protocol.get_commit_state();
+        let (links, outbox, is_busy, destination, is_stopped, new_source) = Default::default();
+        let state = State { protocol, thread, links, outbox, is_busy, destination, reported, is_stopped, new_source };
+        let id = NEXT_WRITER_ID.fetch_add(1, Ordering::Relaxed);
+        let (progress, degraded, misplaced) = Default::default();
+        let transport = Arc::new(Self { id, state: Mutex::new(state), progress, degraded, misplaced });
+        mailbox.send_command(Command::AddWriter(WriterDriver::new(transport.clone(), observer).into()));
+        transport
     }
 
-    fn wake_io_thread(&self) {
-        rustix::io::write(&self.waker, &1u64.to_ne_bytes()).expect("an eventfd accepts writes");
-    }
-
-    /// Changes the state from outside the commit path, and lets the I/O thread act on it.
+    /// Changes the state from outside the I/O thread, and lets that act on it.
     pub fn update_state<T>(&self, update: impl FnOnce(&mut State) -> T) -> T {
-        let result = update(&mut self.state.lock());
-        self.wake_io_thread();
-        result
-    }
-
-    pub fn append_wal(&self, append: impl FnOnce(&mut WriterState) -> Result<()>) -> Result<()> {
         let mut state = self.state.lock();
-        let blocked_count = state.count_blocked_links();
-        let result = append(&mut state.protocol);
-        state.send_due_messages(BootTime::now());
-        if state.count_blocked_links() > blocked_count || state.protocol.get_failure().is_some() {
-            self.wake_io_thread();
-        }
+        let (result, mailbox) = (update(&mut state), state.thread.mailbox.clone());
+        drop(state);
+        // If the writer has moved meanwhile, its new thread runs it anyway.
+        mailbox.send_command(Command::RunWriter(self.id));
         result
     }
 

@@ -110,7 +110,8 @@ impl AttachedShard {
     /// Call it after every change of a `LogRecord`. A branch that never had a writer costs nothing. A replica
     /// ingests only its open branches.
     pub fn ensure_ingest(self: &Arc<Self>, log: &LogRecord) {
-        let is_followed = self.role == ShardRole::Owner || self.get_open_branch(log.branch).is_some();
+        let open_branch = self.get_open_branch(log.branch).inspect(|branch| branch.log_change.notify_one());
+        let is_followed = self.role == ShardRole::Owner || open_branch.is_some();
         if !is_followed || is_log_consumed(log, Lsn::ZERO) {
             return;
         }
@@ -199,10 +200,20 @@ impl AttachedShard {
         let mut flush_trigger = FlushTrigger::default();
         loop {
             let start_lsn = ingester.get_last_lsn();
-            let batch = match tokio::time::timeout(IDLE_TIMEOUT, subscription.receive_batch()).await {
-                Ok(batch) => batch?,
-                Err(_) if self.try_finish_task(id, start_lsn) => return Ok(()),
-                Err(_) => {
+            // A running branch that is idle has no timer.
+            let wait_until_idle = async {
+                while stall.is_none() && self.node.has_writer(id) {
+                    branch.log_change.notified().await;
+                }
+                tokio::time::sleep(IDLE_TIMEOUT).await;
+            };
+            let batch = tokio::select! {
+                biased;
+                batch = subscription.receive_batch() => batch?,
+                () = wait_until_idle => {
+                    if self.try_finish_task(id, start_lsn) {
+                        return Ok(());
+                    }
                     stall.take_if(|stall| stall.last_error_time.elapsed() > RECOVERY_TIME);
                     continue;
                 }
