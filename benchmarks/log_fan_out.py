@@ -12,13 +12,17 @@ from urllib.request import urlopen
 
 import psutil
 
-from reproductions.harness import CaseContext, Cluster, open_connection, run_query
+from reproductions.harness import FIRST_SERVER_PORT, CaseContext, Cluster, open_connection, run_query
 from reproductions.support.databases import FAST_STORAGE_FLAGS, crash_server, wait_for_query
 
 SETTLE_SECONDS = 20
 SAMPLE_SECONDS = 10
 INSERT_ORDER = "INSERT INTO orders VALUES (1)"
-SETTINGS = {"page_server.memory_cache_mb": 128, "page_server.memory_layer_limit_mb": 256}
+SETTINGS = {
+    "page_server.memory_cache_mb": 128,
+    "page_server.memory_layer_limit_mb": 256,
+    "compute_agent.server_ports": f"{FIRST_SERVER_PORT}-{FIRST_SERVER_PORT + 449}",
+}
 
 
 def count_log_messages(cluster: Cluster) -> int:
