@@ -62,6 +62,10 @@ struct Node {
     metrics: Metrics,
 }
 
+fn is_test_branch(endpoints: &TableCache<EndpointRecord>, branch: BranchId) -> bool {
+    endpoints.list_records(&branch.get_database()).iter().all(|endpoint| endpoint.branch != branch)
+}
+
 impl Node {
     fn has_writer(&self, branch: BranchId) -> bool {
         self.log.get_logs().get_record(&branch).is_some_and(|log| log.get_open_epoch().is_some())
@@ -90,10 +94,8 @@ pub async fn run_service(context: NodeContext, listeners: Listeners, config: Con
         metadata.watch_table(),
         metadata.watch_table()
     )?;
-    let routed: TableCache<EndpointRecord> = TableCache::clone(&endpoints);
-    log.deprioritize_test_branches(move |branch| {
-        routed.list_records(&branch.get_database()).iter().all(|endpoint| endpoint.branch != branch)
-    });
+    let endpoint_cache = TableCache::clone(&endpoints);
+    log.deprioritize_test_branches(move |branch| is_test_branch(&endpoint_cache, branch));
     let node = Arc::new(Node {
         context: context.clone(),
         store,

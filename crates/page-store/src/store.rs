@@ -38,6 +38,8 @@ pub(crate) struct Node {
     pub cost_sketch: CostSketch,
     next_cache_id: AtomicU64,
     pub flush_permits: Semaphore,
+    /// Branches that started together reach the age limit together, in all their shards.
+    pub timed_flush_permits: Semaphore,
     /// The parallel jobs of one merge, with and without a backlog.
     pub max_job_count: usize,
     pub paced_job_count: usize,
@@ -109,6 +111,7 @@ impl PageStore {
             replica_memory_budget: Arc::new(MemoryBudget::new(memory_limit_bytes)),
             cost_sketch: CostSketch::new(memory_limit_bytes / MEMORY_BYTES_PER_SKETCH_SLOT),
             next_cache_id: AtomicU64::new(0),
+            timed_flush_permits: Semaphore::new(MAX_CONCURRENT_FLUSHES / 2),
             flush_permits: Semaphore::new(MAX_CONCURRENT_FLUSHES),
             short_merge_permits: Semaphore::new(merge_count),
             long_merge_permits: Semaphore::new(merge_count),

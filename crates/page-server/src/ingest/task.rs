@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
 use branchline_metadata::records::LogRecord;
-use branchline_page_store::ManifestRegistry;
+use branchline_page_store::{ManifestRegistry, WriteBatch};
 use branchline_postgres_format::SegmentSize;
 use branchline_types::{BranchId, Error, ErrorKind, Lsn, Result};
 use parking_lot::Mutex;
@@ -16,9 +16,11 @@ use tokio_util::sync::CancellationToken;
 
 use super::Ingester;
 use super::flush_trigger::FlushTrigger;
+use crate::is_test_branch;
 use crate::shard::{AttachedShard, OpenBranch, ShardRole};
 
-/// A task outlives its log's last epoch by about this long, so that a restart or a swap finds it subscribed.
+/// A task outlives its log's last epoch by about this long, so that a restart or a swap finds it subscribed. A test
+/// branch drops its ingester after this time without WAL, because no memory setting covers the ingester's documents.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(10);
 const RETRY_DELAY: Duration = Duration::from_millis(200);
 const REPLICA_RETRY_DELAY: Duration = Duration::from_secs(1);
@@ -28,6 +30,8 @@ const FAILURE_RETRY_DELAY: Duration = Duration::from_secs(5);
 const STALL_TIMEOUT: Duration = Duration::from_secs(15);
 /// An ingest without new WAL has recovered once it has had no error for this long.
 const RECOVERY_TIME: Duration = Duration::from_secs(60);
+/// A task without an ingester passes over this much WAL of other shards. Beyond it, `StateCopies` must run.
+const MAX_SKIPPED_WAL_BYTES: u64 = 1 << 20;
 
 struct Failure {
     /// The branch is readable up to here.
@@ -176,6 +180,14 @@ impl AttachedShard {
         }
     }
 
+    async fn load_ingester(&self, branch: &OpenBranch, lsn: Lsn) -> Result<Ingester> {
+        let ingester = Box::pin(Ingester::load_state(branch.store.clone(), self.filter)).await?;
+        if ingester.get_last_lsn() != lsn {
+            return Err(Error::unavailable(format!("the branch left LSN {lsn} before its ingest started")));
+        }
+        Ok(ingester)
+    }
+
     async fn ingest_until_idle(&self, id: BranchId, wal_segment_bytes: u32, stall: &mut Option<Stall>) -> Result<()> {
         let segment_size = SegmentSize::new(wal_segment_bytes)?;
         // A stopped branch whose manifest covers its log is not even opened.
@@ -192,17 +204,16 @@ impl AttachedShard {
         let first_lsn = branch.store.get_last_lsn();
         let mut subscription = self.node.log.subscribe_records_at_pace(id, first_lsn, self.filter, pace);
         self.wait_for_lsn(&branch, first_lsn).await?;
-        let mut ingester = Ingester::load_state(branch.store.clone(), self.filter).await?;
-        if ingester.get_last_lsn() != first_lsn {
-            return Err(Error::unavailable(format!("the branch left LSN {first_lsn} before its ingest started")));
-        }
         let mut is_first_batch = true;
         let mut flush_trigger = FlushTrigger::default();
+        // Production keeps its ingester, because loading one can need the object store.
+        let mut ingester = Some(Box::new(self.load_ingester(&branch, first_lsn).await?));
+        let (mut start_lsn, mut ingester_lsn) = (first_lsn, first_lsn);
+        let mut is_idle = false;
         loop {
-            let start_lsn = ingester.get_last_lsn();
             // A running branch that is idle has no timer.
             let wait_until_idle = async {
-                while stall.is_none() && self.node.has_writer(id) {
+                while is_idle && stall.is_none() && self.node.has_writer(id) {
                     branch.log_change.notified().await;
                 }
                 tokio::time::sleep(IDLE_TIMEOUT).await;
@@ -215,6 +226,8 @@ impl AttachedShard {
                         return Ok(());
                     }
                     stall.take_if(|stall| stall.last_error_time.elapsed() > RECOVERY_TIME);
+                    ingester.take_if(|_| is_test_branch(&self.node.endpoints, id));
+                    is_idle = true;
                     continue;
                 }
             };
@@ -223,11 +236,25 @@ impl AttachedShard {
             branch.is_waiting_for_flush.store(false, Ordering::Relaxed);
             capacity?;
             let records: Vec<_> = batch.iterate_records().collect();
-            ingester = ingester.ingest_records(&records, batch.end_lsn, segment_size).await?;
+            if ingester.is_none() && records.is_empty() && batch.end_lsn - ingester_lsn < MAX_SKIPPED_WAL_BYTES {
+                branch.store.write_batch(&WriteBatch::default(), batch.end_lsn)?;
+            } else {
+                // Boxing keeps the future of an idle task small.
+                let ingest_batch = Box::pin(async {
+                    let ingester = match ingester.take() {
+                        Some(ingester) => *ingester,
+                        None => self.load_ingester(&branch, start_lsn).await?,
+                    };
+                    ingester.ingest_records(&records, batch.end_lsn, segment_size).await.map(Box::new)
+                });
+                ingester = Some(ingest_batch.await?);
+                (ingester_lsn, is_idle) = (batch.end_lsn, false);
+            }
             if self.role == ShardRole::Owner {
                 flush_trigger.start_flush_if_due(&branch.store);
                 self.node.metrics.ingested_wal_bytes.inc_by(batch.end_lsn - start_lsn);
             }
+            start_lsn = batch.end_lsn;
             if std::mem::take(&mut is_first_batch) {
                 self.ingest.clear_failure(id);
                 *stall = None;

@@ -16,6 +16,8 @@ use crate::view::View;
 const MAX_PENDING_MERGES: usize = 4;
 /// The floor of that backpressure: even if compaction is stuck, one memory layer is flushed per interval.
 const MAX_FLUSH_DELAY: Duration = Duration::from_secs(2);
+/// A timed flush that is stuck passes its permit on after this time.
+const MAX_TIMED_FLUSH_WAIT: Duration = Duration::from_secs(5);
 
 impl BranchState {
     /// Starts the flush of the active layer, unless its LSN range is empty. The caller holds `writer_lock`.
@@ -56,8 +58,12 @@ pub(super) async fn run_flush_timer(branch: Arc<BranchState>) -> Result<()> {
         if let Ok(result) = tokio::time::timeout(branch.get_tuning().memory_layer_age, replacement).await {
             result?;
         } else {
-            let _writer = branch.writer_lock.lock();
-            branch.freeze_active_layer();
+            let _permit = branch.shard.node.timed_flush_permits.acquire().await;
+            let publication = async {
+                branch.flush_memory_layers().await?;
+                branch.wait_for_publication().await
+            };
+            drop(tokio::time::timeout(MAX_TIMED_FLUSH_WAIT, publication).await);
         }
     }
 }
