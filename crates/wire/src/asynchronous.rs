@@ -125,12 +125,12 @@ impl FrameWriter {
 
     /// After an error, the connection is unusable.
     pub async fn flush_frames(&mut self) -> Result<()> {
-        self.buffer.prepare_output()?;
+        let preparation = self.buffer.prepare_output();
         while let Some(bytes) = self.buffer.get_unsent_bytes() {
             let byte_count = self.socket.write(bytes).await?;
             self.buffer.record_write(byte_count);
         }
-        Ok(())
+        preparation
     }
 
     pub async fn send_message(&mut self, message: &impl Serialize) -> Result<()> {
