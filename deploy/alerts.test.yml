@@ -20,6 +20,7 @@ tests:
       - { series: 'branchline_expected_time_to_full_speed_seconds{database="shop"}', values: 60x9 61x90 }
       - { series: branchline_endpoint_archiving_paused, values: 0x9 1x90 }
       - { series: branchline_missing_standbys, values: 0x9 1x90 }
+      - { series: branchline_endpoint_behind_seconds, values: 0x9 60+60x90 }
       - { series: branchline_mismatched_servers, values: 0x9 1x90 }
       - { series: branchline_scheduled_jobs_paused, values: 0x9 1x90 }
     promql_expr_test:
@@ -33,6 +34,7 @@ tests:
           - { labels: '{alertname="ArchivingAwaitsSwap"}', value: 1 }
           - { labels: '{alertname="CertificateExpiring"}', value: 1 }
           - { labels: '{alertname="CleanupFailing"}', value: 1 }
+          - { labels: '{alertname="EndpointBehind"}', value: 1 }
           - { labels: '{alertname="EndpointUnavailable"}', value: 1 }
           - { labels: '{alertname="EtcdNearQuota"}', value: 1 }
           - { labels: '{alertname="EtcdRefusesWrites"}', value: 1 }

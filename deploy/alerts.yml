@@ -54,6 +54,10 @@ groups:
         expr: min by (database, branch) (branchline_scheduled_jobs_paused) > 0
         for: 5m
         labels: { severity: ticket }
+      - alert: EndpointBehind
+        expr: min by (database, endpoint, branch) (branchline_endpoint_behind_seconds) > 0
+        for: 5m
+        labels: { severity: ticket }
       - alert: HostMismatch
         expr: min by (database) (branchline_mismatched_servers) > 0
         for: 1m

@@ -26,7 +26,7 @@ use crate::server::Server;
 use crate::subscriptions::{disable_subscriptions, list_disabled_subscriptions, stop_workers};
 use crate::superuser_password::apply_password_rotation;
 use crate::supervisor::STOP_POLL_INTERVAL;
-use crate::switchover::attempt_switch;
+use crate::switchover::{attempt_switch, preview_switch};
 use crate::{idleness, initialize, trial_server};
 
 const PENDING_COMMIT_TIMEOUT: Duration = Duration::from_secs(2);
@@ -159,6 +159,10 @@ pub fn build_routes(agent: &Arc<Agent>) -> Router {
         .add_handler(|agent, call: AttemptSwitch| async move {
             let compute = agent.find_compute(call.compute)?;
             attempt_switch(&agent.cluster, &compute, call).await
+        })
+        .add_handler(|agent, call: PreviewSwitch| async move {
+            let compute = agent.find_compute(call.compute)?;
+            preview_switch(&agent.cluster.context.rpc, &compute, &call).await
         })
         .add_handler(|agent, GetStandbyStatus { compute, head_lsn }| async move {
             agent.find_compute(compute)?.call_standby(|reply| StandbyRequest::GetStatus(head_lsn, reply)).await

@@ -37,6 +37,7 @@ mod directory;
 mod directory_entries;
 mod duties;
 mod endpoint_state;
+mod events;
 mod fast_shutdown;
 mod handover;
 mod hot_set;

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use tokio::sync::Semaphore;
+use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::time::{Instant, sleep_until, timeout};
 use tokio_util::sync::{CancellationToken, DropGuard};
 use tokio_util::task::TaskTracker;
@@ -77,6 +77,7 @@ pub struct StartPermit {
 pub struct StartQueue {
     production_permits: Arc<Semaphore>,
     test_permits: Arc<Semaphore>,
+    replacement_permits: Semaphore,
     production_starts: TaskTracker,
     state: Arc<Mutex<QueueState>>,
 }
@@ -88,7 +89,8 @@ impl StartQueue {
         production_starts.close();
         let test_permits = Arc::new(Semaphore::new(core_count.div_ceil(CORES_PER_TEST_START)));
         let production_permits = Arc::new(Semaphore::new(core_count * PRODUCTION_STARTS_PER_CORE));
-        Self { production_permits, test_permits, production_starts, state: Arc::default() }
+        let replacement_permits = Semaphore::new(core_count * PRODUCTION_STARTS_PER_CORE);
+        Self { production_permits, test_permits, replacement_permits, production_starts, state: Arc::default() }
     }
 
     pub fn get_burst_detector(&self) -> BurstDetector {
@@ -102,6 +104,12 @@ impl StartQueue {
             false => self.admit_production_start(progress.clone(), end_token.clone()).await,
         }
         StartPermit { progress, _end_guard: end_token.drop_guard() }
+    }
+
+    /// Replacements have their own permits, so that patching a fleet keeps no other start waiting. Their logins can wait for
+    /// a client's lock, so after a timeout the start proceeds without a permit.
+    pub async fn acquire_replacement_permit(&self) -> Option<SemaphorePermit<'_>> {
+        timeout(MAX_PRODUCTION_PERMIT_DURATION, self.replacement_permits.acquire()).await.ok()?.ok()
     }
 
     async fn admit_production_start(&self, progress: StartProgress, end_token: CancellationToken) {

@@ -14,6 +14,7 @@ use tokio::time::{sleep, timeout};
 
 use crate::cluster_client::ClusterClient;
 use crate::compute::{Compute, StandbyRequest};
+use crate::events::{describe_earlier_run, record_restart};
 use crate::monitor::monitor_primary;
 use crate::owner_role::wait_for_stale_login;
 use crate::primary::Primary;
@@ -70,6 +71,7 @@ impl Supervisor<'_> {
         };
         let status = StatusPublisher::start(self.cluster.context.metadata.clone(), self.storage_probes, initial_status);
         let mut standby = None;
+        let mut restart_cause = describe_earlier_run(self.cluster, self.spec.branch, self.compute.id);
         if let Some(versions) = &versions {
             drop(standby_requests);
             let standing = StandingStandby { factory: self.factory, spec: &self.spec, versions, status: &status };
@@ -80,7 +82,7 @@ impl Supervisor<'_> {
             }
             status.set_state(ComputeState::Starting);
         } else if let Some(primary) = self.run_standby(standby_requests, &status).await {
-            self.run_primary(primary, &status).await;
+            restart_cause = Some(self.run_primary(primary, &status).await);
         } else {
             status.set_state(ComputeState::Starting);
         }
@@ -122,7 +124,10 @@ impl Supervisor<'_> {
                         .metrics
                         .start_seconds
                         .observe(start_time.elapsed().saturating_sub(retry_delay).as_secs_f64());
-                    self.run_primary(primary, &status).await;
+                    if let Some(cause) = restart_cause {
+                        record_restart(self.cluster, self.spec.branch, cause);
+                    }
+                    restart_cause = Some(self.run_primary(primary, &status).await);
                 }
                 Err(error) => {
                     self.factory.metrics.server_failures.inc();
@@ -226,10 +231,14 @@ impl Supervisor<'_> {
     ) -> Option<Primary> {
         let wait_for_end = || self.compute.wait_for_role(|role| role != Role::Standby);
         let start_standby = || async {
+            let start = async {
+                let _permit = self.factory.start_queue.acquire_replacement_permit().await;
+                self.spec.ignored_settings.retry_start(|| Standby::start(self.factory, &self.spec, false)).await
+            };
             tokio::select! {
                 biased;
                 _ = wait_for_end() => None,
-                started = self.spec.ignored_settings.retry_start(|| Standby::start(self.factory, &self.spec, false)) => Some(started),
+                started = start => Some(started),
             }
         };
         // The requests that the pause holds would run before a reload that follows the promotion.
@@ -240,7 +249,7 @@ impl Supervisor<'_> {
         let mut standby = start_standby().await?;
         loop {
             status.set_state(match &standby {
-                Ok(standby) => ComputeState::Standby { pid: standby.server.postmaster.get_pid(), is_ready: false },
+                Ok(standby) => standby.build_state(false),
                 // The swap reports the failure.
                 Err(_) => ComputeState::Starting,
             });
@@ -327,8 +336,8 @@ impl Supervisor<'_> {
         true
     }
 
-    /// Returns once the server has stopped, for any reason.
-    async fn run_primary(&self, primary: Primary, status: &StatusPublisher) {
+    /// Returns once the server has stopped, with the cause of the restart that may follow.
+    async fn run_primary(&self, primary: Primary, status: &StatusPublisher) -> String {
         let primary = Arc::new(primary);
         tracing::info!(
             address = primary.server.address,
@@ -338,8 +347,7 @@ impl Supervisor<'_> {
         self.compute.set_primary(Some(primary.clone()));
         let finish_start = async {
             if self.compute.get_role() == Role::Unrecorded {
-                record_promotion(&self.cluster.context.metadata, self.spec.branch, &self.spec.compute, &primary.writer)
-                    .await;
+                record_promotion(&self.cluster.records, self.spec.branch, &self.spec.compute, &primary.writer).await;
             }
             if !self.spec.compute.is_test_branch {
                 primary.wait_for_huge_pages().await;
@@ -347,6 +355,7 @@ impl Supervisor<'_> {
             std::future::pending().await
         };
         let mut is_clean_stop = false;
+        let mut cause = "a swap failed during its switch".to_owned();
         tokio::select! {
             biased;
             role = self.compute.wait_for_role(|role| role.is_final() || primary.server.shared.is_released()) => {
@@ -355,12 +364,14 @@ impl Supervisor<'_> {
             () = finish_start => {}
             error = monitor_primary(self.cluster, &self.factory.metrics, self.spec.branch, &primary, status) => {
                 tracing::warn!(%error, "the server failed");
+                cause = error.message;
                 self.factory.metrics.server_failures.inc();
             }
         }
         self.compute.set_primary(None);
         if primary.server.shared.is_released() && self.retire_primary(&primary).await {
-            return primary.server.postmaster.terminate_processes().await;
+            primary.server.postmaster.terminate_processes().await;
+            return cause;
         }
         status.set_state(ComputeState::Starting);
         status.set_idle_since(None);
@@ -373,10 +384,11 @@ impl Supervisor<'_> {
         }
         primary.stop_server().await;
         if self.compute.get_role() == Role::Primary && !primary.server.shared.is_released() {
-            let assignment = assign_ready_standby(&self.cluster.records, self.spec.branch, self.compute.id);
+            let assignment = assign_ready_standby(&self.cluster.records, self.spec.branch, self.compute.id, &cause);
             if timeout(STANDBY_ASSIGNMENT_TIMEOUT, assignment).await == Ok(Ok(true)) {
                 self.compute.set_assignment(Assignment::Superseded);
             }
         }
+        cause
     }
 }

@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use branchline_log::LogClient;
 use branchline_metadata::records::{
-    BranchRecord, ComputeRecord, ComputeStatusRecord, DatabaseRecord, DependencyTables, EndpointRecord, NodeRecord,
-    ShardMapRecord, WritesPeriodRecord,
+    BranchRecord, ComputeRecord, ComputeStatusRecord, DatabaseRecord, DependencyTables, EndpointRecord, EventRecord,
+    NodeRecord, ShardMapRecord, WritesPeriodRecord,
 };
 use branchline_metadata::{BackupProgress, Metadata, TableCache};
 use branchline_node::NodeContext;
@@ -58,6 +58,7 @@ pub struct Controller {
     pub dependencies: DependencyTables,
     pub shard_maps: TableCache<ShardMapRecord>,
     pub operations: TableCache<OperationRecord>,
+    pub events: TableCache<EventRecord>,
     pub purges: TableCache<PurgeRecord>,
     pub backup_progress: BackupProgress,
 }
@@ -85,6 +86,7 @@ impl Controller {
             dependencies: DependencyTables::watch_tables(&metadata).await?,
             shard_maps: metadata.watch_table().await?,
             operations: metadata.watch_table().await?,
+            events: metadata.watch_table().await?,
             purges: metadata.watch_table().await?,
             backup_progress: BackupProgress::start(&metadata).await?,
             context,

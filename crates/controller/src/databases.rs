@@ -251,6 +251,7 @@ pub fn build_deletion(database: DatabaseId, now: Timestamp) -> Transaction {
         .delete_records::<DatabaseRecord>(&database)
         .delete_records::<CreationRecord>(&database)
         .delete_records::<CollationChangeRecord>(&database)
+        .delete_records::<EventRecord>(&database)
         .delete_records::<HorizonAdvanceRecord>(&database)
         .delete_records::<BranchNameRecord>(&database)
         .delete_records::<EndpointRecord>(&database)

@@ -42,7 +42,15 @@ pub async fn run_swap(controller: &Controller, node: &NodeName, branch: BranchId
     if controller.metadata.get_record::<DrainSwapRecord>(&(node.clone(), branch)).await?.is_none() {
         record_state(DrainSwapState::Unfinished { last_error: None }).await?;
     }
-    match swap::swap_compute(controller, &RequestId::generate(), branch, &SwapCompute::default()).await {
+    match swap::swap_compute(
+        controller,
+        &RequestId::generate(),
+        branch,
+        &SwapCompute::default(),
+        &format!("the drain of {node}"),
+    )
+    .await
+    {
         Ok(summary) => record_state(DrainSwapState::Finished(limit_summary(summary.unwrap_or_default()))).await,
         Err(error) => {
             record_state(DrainSwapState::Unfinished { last_error: Some(error.message.clone()) }).await.and(Err(error))

@@ -14,7 +14,8 @@ use std::time::Duration;
 
 pub use branchline_gateway::WRITES_ENDPOINT;
 use branchline_metadata::records::{
-    BranchRecord, ComputeRecord, DatabaseRecord, EndpointRecord, LogRecord, NodeRole, PendingTransfer, Transfer,
+    BranchRecord, ComputeRecord, DatabaseRecord, EndpointRecord, EventKind, EventRecord, LogRecord, NodeRole,
+    PendingTransfer, Transfer,
 };
 use branchline_metadata::{Record, Transaction, Versioned};
 use branchline_rpc::Call;
@@ -40,6 +41,7 @@ const PREPARATION_TIMEOUT: Duration = Duration::from_millis(300);
 /// How long open transactions can commit on the branch that a read-write endpoint has left.
 const DEFAULT_COMMIT_TIMEOUT: Duration = Duration::from_secs(5);
 const COUNT_TIMEOUT: Duration = Duration::from_secs(10);
+const SET_CAUSE: &str = "the command `endpoint set`";
 const TRANSFER_STEP: &str = "completion";
 
 /// Completes the endpoint's pending transfer first, which an operation that failed can leave behind. Only an operation
@@ -181,6 +183,7 @@ async fn leave_lost_branch(
             .require_unchanged(&target)
             .require_unchanged(&source_log)
             .put_record(&endpoint)
+            .put_record(&build_move_event(controller, source.id, &endpoint, SET_CAUSE))
             .put_record(&BranchRecord { expires_at: None, ..target.value.clone() })
             .delete_record::<ComputeRecord>(&source.id)
             .delete_record::<ComputeRecord>(&target.id);
@@ -275,7 +278,11 @@ async fn build_route_change(
     }
     // Servers fence the old branch by the version alone.
     assert_eq!(endpoint.version > current.version, endpoint.branch != current.branch, "version={}", endpoint.version);
-    let transaction = Transaction::new().require_unchanged(&current).put_record(&endpoint);
+    let mut transaction = Transaction::new().require_unchanged(&current).put_record(&endpoint);
+    if endpoint.branch != current.branch {
+        let cause = if login_policy == LoginPolicy::Prepared { "the command `restore`" } else { SET_CAUSE };
+        transaction = transaction.put_record(&build_move_event(controller, current.branch, &endpoint, cause));
+    }
     // The rewrite conflicts with a concurrent deletion of the branch.
     Ok((transaction.require_unchanged(&branch).put_record(&branch.value), (current.branch, endpoint)))
 }
@@ -286,6 +293,16 @@ async fn call_gateways(controller: &Controller, call: &impl Call<Response = ()>,
     let gateways = nodes.iter().filter(|node| node.role == NodeRole::Gateway && node.is_reachable);
     let results = join_all(gateways.map(|gateway| controller.call_node(&gateway.name, call, timeout))).await;
     results.into_iter().filter_map(Result::err).collect()
+}
+
+fn build_move_event(
+    controller: &Controller,
+    previous: BranchId,
+    endpoint: &EndpointRecord,
+    cause: &str,
+) -> EventRecord {
+    let description = format!("{} from {}", endpoint.name, names::format_branch(controller, previous));
+    EventRecord::new(&controller.branches, endpoint.branch, EventKind::Move, description, cause)
 }
 
 fn set_branch(endpoint: &mut EndpointRecord, branch: BranchId) {
@@ -402,8 +419,10 @@ async fn end_transfer(
         };
         let mut ended = EndpointRecord { transfer: outcome.clone(), ..current.value.clone() };
         let mut transaction = Transaction::new().require_unchanged(&current);
-        if let Some(Transfer::Reverted(_)) = outcome {
+        if let Some(Transfer::Reverted(error)) = &outcome {
             set_branch(&mut ended, transfer.source);
+            let cause = format!("the previous move was reverted: {error}");
+            transaction = transaction.put_record(&build_move_event(controller, current.branch, &ended, &cause));
             ended.read_only_branches.clone_from(&transfer.previous_read_only_branches);
             ended.commit_deadline = None;
         } else {

@@ -135,3 +135,15 @@ pub fn format_database(controller: &Controller, id: DatabaseId) -> String {
 pub fn format_branch(controller: &Controller, id: BranchId) -> String {
     format!("{}/{}", format_database(controller, id.get_database()), get_branch_name(controller, id))
 }
+
+pub type DatabaseNames = std::collections::HashMap<DatabaseId, String>;
+
+/// Returns the database `name`, or else all that are ready and not deleted.
+pub async fn select_databases(controller: &Controller, name: Option<&str>) -> Result<DatabaseNames> {
+    let mut databases = match name {
+        Some(name) => vec![find_database(controller, name).await?],
+        None => controller.metadata.list_known_records::<DatabaseRecord>(&()).await?,
+    };
+    databases.retain(|database| database.is_ready && database.deleted_at.is_none());
+    Ok(databases.into_iter().map(|database| (database.id, database.value.name)).collect())
+}

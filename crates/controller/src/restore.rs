@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use branchline_metadata::Transaction;
-use branchline_metadata::records::{BranchRecord, DatabaseRecord};
+use branchline_metadata::records::{BranchRecord, DatabaseRecord, EventKind, EventRecord, LogRecord};
 use branchline_rpc::calls::endpoint_state::RollBackPrepared;
 use branchline_rpc::calls::history::{DescribeFork, FindPreparedXid, LoggedXid};
 use branchline_types::{BranchId, Error, ErrorKind, Result};
@@ -11,7 +11,8 @@ use futures::FutureExt;
 use futures::future::try_join_all;
 
 use crate::api::{
-    CreateBranch, DivergedCommits, RecoverBranch, RestoreBranch, RestoredState, SetEndpoint, Target, WRITES_BRANCH,
+    CreateBranch, DivergedCommits, RecoverBranch, RecoveredEnd, RestoreBranch, RestoredState, SetEndpoint, Target,
+    WRITES_BRANCH,
 };
 use crate::controller::Controller;
 use crate::endpoint_transfer::{self, LoginPolicy};
@@ -181,8 +182,14 @@ async fn build_started_branch(
         sources::find_branch_with_history(controller, database, creation.parent.as_deref().unwrap_or(WRITES_BRANCH))
     );
     let (transaction, branch) = built?;
-    let assignment = computes::build_restore_assignment(controller, branch, source?.value)?;
-    Ok((transaction.put_record(&assignment), branch))
+    let source = source?.value;
+    let origin = creation.parent.as_ref().filter(|name| *name != WRITES_BRANCH).map(|name| format!("/{name}"));
+    let description = format!("from {}{} {}", database.name, origin.unwrap_or_default(), creation.target);
+    let mut event =
+        EventRecord::new(&controller.branches, branch, EventKind::Restore, description, "the command `restore`");
+    event.branch_name = Some(creation.name.clone());
+    let assignment = computes::build_restore_assignment(controller, branch, source)?;
+    Ok((transaction.put_record(&assignment).put_record(&event), branch))
 }
 
 /// A branch from before a two-phase transaction's commit can start after its `PREPARE`. The transaction would keep its locks
@@ -217,16 +224,30 @@ pub async fn recover_log(
     request: &RequestId,
     branch: BranchId,
     options: &RecoverBranch,
-) -> Result<Vec<String>> {
+) -> Result<(Option<RecoveredEnd>, Vec<String>)> {
     if !options.accept_data_loss {
         return Err(Error::refused("a forced recovery can lose acknowledged commits; pass --accept-data-loss"));
     }
-    let force_recovery = || async { controller.log.force_recovery(branch).await.map(|_| (Transaction::new(), ())) };
-    request.commit_once(controller, "recover", force_recovery).await?;
+    let force_recovery = || async {
+        let end = controller.log.force_recovery(branch).await?;
+        if !controller.metadata.get_required::<LogRecord>(&branch).await?.incarnation.starts_at(end.lsn) {
+            return Ok((Transaction::new(), None));
+        }
+        let description = format!("the data ends at {}, LSN {}", end.commit_time, end.lsn);
+        let event = EventRecord::new(
+            &controller.branches,
+            branch,
+            EventKind::Recovery,
+            description,
+            "the command `branch recover`",
+        );
+        Ok((Transaction::new().put_record(&event), Some(RecoveredEnd { lsn: end.lsn, time: end.commit_time })))
+    };
+    let end = request.commit_once(controller, "recover", force_recovery).await?;
     let assignment = computes::assign_compute(controller, branch, Priority::Production);
     assignment.await.map_err(|error| error.report_change("recovered the log"))?;
     computes::wait_for_compute(controller, branch).await?;
-    crate::subscriptions::disable_after_recovery(controller, branch).await
+    Ok((end, crate::subscriptions::disable_after_recovery(controller, branch).await?))
 }
 
 /// Returns a name such as `restore-20270106-140307-123`, which ends with milliseconds.

@@ -154,6 +154,8 @@ pub async fn list_branches(
                 .map(|primary| api::Assignment { postgres_directory: primary.postgres_directory.clone() }),
             host_mismatches,
             swap_progress: replacements.get(&branch.id).map(|replacement| replacement.progress.clone()),
+            needs_recovery: false,
+            recovered_end: None,
             swap: None,
             left_behind: None,
             restored_state: None,
@@ -181,6 +183,7 @@ pub async fn build_endpoint(controller: &Controller, endpoint: &EndpointRecord) 
             None => None,
         },
         read_only: endpoint.is_read_only,
+        behind_seconds: crate::endpoint_lag::compute_lag_seconds(controller, endpoint),
         scheduled_jobs_paused: !branch.scheduled_jobs.is_enabled,
         left_behind: None,
     })

@@ -2,7 +2,7 @@
 
 use std::collections::{HashMap, HashSet};
 
-use branchline_controller::api::{Branch, CreateBranch, Deleted, RecoverBranch, Target, UpdateBranch};
+use branchline_controller::api::{Branch, CreateBranch, Deleted, Target, UpdateBranch};
 use branchline_types::{Error, Lsn, Result, Timestamp, parse_size};
 use reqwest::Method;
 
@@ -57,12 +57,7 @@ pub enum BranchCommand {
     /// Allow deletion and expiry of a branch again
     Unprotect { branch: BranchName },
     /// Make a branch writable again after two of its three log disks were lost
-    Recover {
-        branch: BranchName,
-        /// Confirm that commits which were only on the lost disks are lost, and that replication slots are dropped
-        #[arg(long)]
-        accept_data_loss: bool,
-    },
+    Recover(super::recover::RecoverArguments),
 }
 
 #[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
@@ -99,23 +94,9 @@ fn parse_time_target(text: &str) -> Result<Target> {
     if text.eq_ignore_ascii_case("now") { Ok(Target::Now) } else { parse_time(text).map(Target::Time) }
 }
 
-/// Like `format_target`, with the time that `now` meant for `branch`.
+/// Formats `target` with the time that `now` meant for `branch`.
 pub fn format_resolved_target(target: Target, branch: &Branch) -> String {
-    format_target(if let (Target::Now, Some(time)) = (target, branch.parent_time) {
-        Target::Time(time)
-    } else {
-        target
-    })
-}
-
-pub fn format_target(target: Target) -> String {
-    match target {
-        Target::Head => "at its latest commit".to_owned(),
-        Target::Now => "at the current time".to_owned(),
-        Target::Time(time) => format!("at {time}"),
-        Target::Lsn(lsn) => format!("at LSN {lsn}"),
-        Target::BeforeXid(xid) => format!("before the commit of XID {xid}"),
-    }
+    if let (Target::Now, Some(time)) = (target, branch.parent_time) { Target::Time(time) } else { target }.to_string()
 }
 
 fn parse_qualified_branch(text: &str) -> Result<BranchName> {
@@ -138,7 +119,7 @@ impl BranchCommand {
                 let parent = parse_branch_of(&name.database, from.as_ref().unwrap_or(&name.database))?;
                 let parent = BranchName { database: name.database.clone(), branch: parent };
                 let target = target.get_target(&parent);
-                let origin = format!("{name} from {parent} {}", format_target(target));
+                let origin = format!("{name} from {parent} {target}");
                 let request = CreateBranch {
                     name: name.branch.clone(),
                     parent: Some(parent.branch.clone()),
@@ -181,11 +162,7 @@ impl BranchCommand {
             Self::Undelete { branch } => apply_action(branch, "undelete").await,
             Self::Protect { branch } => apply_action(branch, "protect").await,
             Self::Unprotect { branch } => apply_action(branch, "unprotect").await,
-            Self::Recover { branch, accept_data_loss } => {
-                let path = branch.build_path(&["recover"]);
-                let request = RecoverBranch { accept_data_loss };
-                output.print_result(&client.send_body(Method::POST, &path, &request).await?, format_branch)
-            }
+            Self::Recover(arguments) => arguments.run_command(&client, output).await,
         }
     }
 }
@@ -209,16 +186,19 @@ pub fn format_branch(branch: &Branch) -> String {
 }
 
 fn format_server(branch: &Branch) -> String {
-    branch.compute.as_ref().map_or("stopped".to_owned(), |compute| {
-        let backpressure = compute.backpressure.as_ref().map(|cause| format!(", writes slowed by {cause}"));
-        let names = compute.ignored_settings.join(", ");
-        let ignored = if names.is_empty() { names } else { format!(", RUNNING WITHOUT {names}") };
-        let emptied = match compute.emptied_unlogged_relation_count {
-            0 => String::new(),
-            count => format!(", emptied {count} unlogged relations at its start"),
-        };
-        format!("{}, PID {}{}{ignored}{emptied}", compute.node, compute.pid, backpressure.unwrap_or_default())
-    })
+    branch.compute.as_ref().map_or(
+        if branch.needs_recovery { "needs recovery" } else { "stopped" }.to_owned(),
+        |compute| {
+            let backpressure = compute.backpressure.as_ref().map(|cause| format!(", writes slowed by {cause}"));
+            let names = compute.ignored_settings.join(", ");
+            let ignored = if names.is_empty() { names } else { format!(", RUNNING WITHOUT {names}") };
+            let emptied = match compute.emptied_unlogged_relation_count {
+                0 => String::new(),
+                count => format!(", emptied {count} unlogged relations at its start"),
+            };
+            format!("{}, PID {}{}{ignored}{emptied}", compute.node, compute.pid, backpressure.unwrap_or_default())
+        },
+    )
 }
 
 /// `branches` is oldest first. A branch whose parent was deleted is a root, even if a later branch reuses the name.

@@ -8,7 +8,7 @@ use reqwest::Method;
 
 use super::Session;
 use crate::api_client::ApiClient;
-use crate::output::{format_table, show_spinner};
+use crate::output::{format_optional, format_table, show_spinner};
 use crate::values::{parse_branch_of, parse_duration, parse_name};
 
 #[derive(clap::Subcommand)]
@@ -129,9 +129,14 @@ impl EndpointCommand {
                         endpoint.name.clone(),
                         endpoint.branch.clone() + &pending_move.unwrap_or_default(),
                         access.to_owned(),
+                        format_optional(
+                            endpoint
+                                .behind_seconds
+                                .map(|seconds| format!("{:#}", jiff::SignedDuration::from_secs(seconds as i64))),
+                        ),
                     ]
                 };
-                let header = ["ENDPOINT", "BRANCH", "ACCESS"];
+                let header = ["ENDPOINT", "BRANCH", "ACCESS", "BEHIND"];
                 session
                     .output
                     .print_result(&endpoints, |endpoints| format_table(header, endpoints.iter().map(format_row)))

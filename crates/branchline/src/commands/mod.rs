@@ -10,14 +10,17 @@ mod database;
 mod demo;
 mod deployment;
 mod endpoint;
+mod events;
 mod history;
 mod import;
 mod job;
 mod logs;
 mod metadata;
 mod node;
+mod recover;
 mod restore;
 mod revert;
+mod server;
 mod swap;
 
 use branchline_types::{Error, Result};
@@ -79,6 +82,11 @@ pub enum Command {
     Job(job::JobCommand),
     /// Replace a branch's server, even one that is dead or hung
     Swap(swap::SwapArguments),
+    /// List PostgreSQL servers
+    #[command(subcommand)]
+    Server(server::ServerCommand),
+    /// List the restarts, failovers, swaps, endpoint moves, restores and recoveries, with their causes
+    Events(events::EventsArguments),
     /// Flush, compact and delete all that retention allows
     Gc {
         #[arg(value_parser = parse_name)]
@@ -136,6 +144,8 @@ impl Command {
             Self::Revert(arguments) => arguments.run_command(session).await,
             Self::Job(command) => command.run_command(session).await,
             Self::Swap(arguments) => arguments.run_command(session).await,
+            Self::Server(command) => command.run_command(session).await,
+            Self::Events(arguments) => arguments.run_command(session).await,
             Self::Gc { database } => database::collect_garbage(session, &database).await,
             Self::Deployment(command) => command.run_command(session).await,
             Self::Certificates(command) => command.run_command(session),

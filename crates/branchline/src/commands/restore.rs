@@ -7,7 +7,7 @@ use branchline_types::Result;
 use reqwest::Method;
 
 use super::Session;
-use super::branch::{TargetArguments, format_branch, format_resolved_target, format_target};
+use super::branch::{TargetArguments, format_branch, format_resolved_target};
 use super::endpoint::{TransferArguments, describe_diverged_commits, describe_paused_jobs};
 use crate::output::show_spinner;
 use crate::values::{BranchName, parse_duration, parse_name, strip_database};
@@ -61,7 +61,7 @@ impl RestoreArguments {
             restore_logins,
             force,
         };
-        let origin = format!("{} {}", self.branch, format_target(request.target));
+        let origin = format!("{} {}", self.branch, request.target);
         let path = self.branch.build_path(&["restore"]);
         let start_time = Instant::now();
         let branch: Branch =

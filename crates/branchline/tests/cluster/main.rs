@@ -30,6 +30,7 @@ mod endpoint_writes;
 mod eviction;
 mod fatal_settings;
 mod fencing;
+mod fleet_commands;
 mod full_xids;
 mod harness;
 mod healing;

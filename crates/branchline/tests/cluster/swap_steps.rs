@@ -43,8 +43,12 @@ impl ManualSwap {
         let new = ComputeSpec { id: ComputeId(1), node: NodeName(node), ..old.clone() };
         let add_replacement = |record: &mut ComputeRecord| {
             let expires_at = Timestamp::now() + TIMEOUT * 10;
-            *record =
-                record.with_replacement(Some(Replacement { spec: new.clone(), expires_at, progress: String::new() }));
+            *record = record.with_replacement(Some(Replacement {
+                spec: new.clone(),
+                expires_at,
+                progress: String::new(),
+                cause: String::new(),
+            }));
             Ok(())
         };
         let record = metadata.update_record(&branch, add_replacement).await.unwrap();

@@ -7,7 +7,7 @@
 use std::sync::OnceLock;
 
 use branchline_log::LogClient;
-use branchline_metadata::records::{ComputeRecord, ComputeSpec, ComputeStatusRecord, NodeRole};
+use branchline_metadata::records::{ComputeRecord, ComputeSpec, ComputeStatusRecord, EventKind, EventRecord, NodeRole};
 use branchline_rpc::calls::swap_timeouts::PROMOTION_TIMEOUT;
 use branchline_types::{BranchId, ComputeId, Error, Result};
 use bytes::Bytes;
@@ -90,7 +90,12 @@ impl Standby {
 
 /// Makes a ready standby the primary in place of `primary`, whose server has crashed and would restart with a cold
 /// cache. Returns whether it did.
-pub async fn assign_ready_standby(records: &Records, branch: BranchId, primary: ComputeId) -> Result<bool> {
+pub async fn assign_ready_standby(
+    records: &Records,
+    branch: BranchId,
+    primary: ComputeId,
+    cause: &str,
+) -> Result<bool> {
     let is_current = |record: &ComputeRecord| record.get_primary().id == primary && record.get_replacement().is_none();
     let Some(record) = records.assignments.get_record(&branch).filter(|record| is_current(record)) else {
         return Ok(false);
@@ -111,5 +116,7 @@ pub async fn assign_ready_standby(records: &Records, branch: BranchId, primary: 
         return Ok(false);
     }
     let promotion = standby.build_promotion(metadata, branch).await?.require_unchanged(&record);
-    Ok(metadata.commit_transaction(promotion).await?.is_some())
+    let description = record.get_primary().describe_replacement(standby);
+    let event = EventRecord::new(&records.branches, branch, EventKind::Failover, description, cause);
+    Ok(metadata.commit_transaction(promotion.put_record(&event)).await?.is_some())
 }

@@ -3,7 +3,6 @@
 use std::sync::OnceLock;
 use std::time::Duration;
 
-use branchline_metadata::Metadata;
 use branchline_metadata::records::{ComputeRecord, ComputeSpec, ReaderPinRecord};
 use branchline_rpc::calls::agent::PromoteStandby;
 use branchline_rpc::calls::swap_timeouts::PROMOTION_TIMEOUT;
@@ -16,6 +15,7 @@ use super::server::Standby;
 use crate::blocking::run_blocking;
 use crate::handover::ServerHandover;
 use crate::primary::Primary;
+use crate::records::Records;
 use crate::role::Assignment;
 use crate::server::Server;
 use crate::slots::install_slots;
@@ -89,13 +89,19 @@ pub(super) async fn end_recovery(
 
 /// Returns once etcd names `spec` as the primary, or no longer as the replacement. The server keeps serving meanwhile,
 /// also through an outage of etcd.
-pub async fn record_promotion(metadata: &Metadata, branch: BranchId, spec: &ComputeSpec, writer: &WalWriter) {
+pub async fn record_promotion(records: &Records, branch: BranchId, spec: &ComputeSpec, writer: &WalWriter) {
+    let metadata = &records.metadata;
     let commit_record = || async {
         let record = metadata.get_record::<ComputeRecord>(&branch).await?;
         if Assignment::from_record(record.as_deref(), spec.id) != Assignment::Standby {
             return Ok(true);
         }
-        let transaction = spec.build_promotion(metadata, branch).await?.require_current(&branch, record.as_ref());
+        let mut transaction = spec.build_promotion(metadata, branch).await?.require_current(&branch, record.as_ref());
+        if let Some(record) = &record
+            && let Some(replacement) = record.get_replacement()
+        {
+            transaction = transaction.put_record(&record.describe_swap(&records.branches, spec, &replacement.cause));
+        }
         // A handover can arrive after the predecessor has restarted, and must not displace it then.
         writer.commit_while_open(transaction.delete_record::<ReaderPinRecord>(&(branch, spec.id))).await
     };

@@ -4,7 +4,7 @@ use std::time::{Duration, Instant};
 
 use branchline_compute_shared::LOAD_STATUS_FILES_SQL;
 use branchline_log::LogClient;
-use branchline_metadata::records::{Incarnation, ReaderPinRecord};
+use branchline_metadata::records::{ComputeState, Incarnation, ReaderPinRecord};
 use branchline_postgres_format::{ServerParameters, build_standby_start};
 use branchline_rpc::calls::agent::StandbyStatus;
 use branchline_types::{BranchId, Error, Lsn, PAGE_SIZE, Result};
@@ -206,6 +206,11 @@ impl Standby {
         if self.server.warmer.get_progress().is_complete {
             self.warming_time.get_or_insert(self.started_at.elapsed());
         }
+    }
+
+    pub fn build_state(&self, is_ready: bool) -> ComputeState {
+        let Server { postmaster, admin, .. } = &self.server;
+        ComputeState::Standby { pid: postmaster.get_pid(), is_ready, postgres_version: admin.get_server_version() }
     }
 
     pub async fn stop_server(&self) {

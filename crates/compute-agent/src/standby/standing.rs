@@ -50,8 +50,7 @@ impl StandingStandby<'_> {
             let cache_bytes = factory.cluster.records.get_cache_bytes(spec.branch);
             match spec.ignored_settings.retry_start(|| Standby::start(factory, spec, true)).await {
                 Ok(standby) => {
-                    status
-                        .set_state(ComputeState::Standby { pid: standby.server.postmaster.get_pid(), is_ready: false });
+                    status.set_state(standby.build_state(false));
                     let Err(reason) = self.follow_primary(slot.insert(standby), cache_bytes).await;
                     tracing::info!(%reason, "restarting the standby");
                     status.set_state(ComputeState::Starting);
@@ -107,7 +106,7 @@ impl StandingStandby<'_> {
             let hot_keys = progress.hot_keys.filter(|_| version_lag.get_lag(progress.ingested_lsn) < MAX_READY_LAG);
             let is_ready = is_warm && is_current && has_all_settings;
             self.status.update_cache(|cache| cache.hot_page_count = hot_keys.map_or(0, |keys| keys.len() as u64));
-            self.status.set_state(ComputeState::Standby { pid: standby.server.postmaster.get_pid(), is_ready });
+            self.status.set_state(standby.build_state(is_ready));
             if let Ok(error) = timeout(CHECK_INTERVAL, standby.wait_for_failure()).await {
                 return Err(error);
             }

@@ -8,6 +8,7 @@ mod backends;
 mod drain;
 mod gateways;
 mod locks;
+mod preview;
 mod processes;
 mod readiness;
 
@@ -26,6 +27,7 @@ use tokio::time::{Instant, timeout};
 use self::backends::SpareBackends;
 use self::drain::{DrainOptions, DrainOutcome, JobHold, drain_transactions};
 use self::gateways::Gateways;
+pub use self::preview::preview_switch;
 use self::processes::{Processes, list_catalog_lockers};
 use self::readiness::{Readiness, Replacement};
 use crate::admin::convert_sql_error;

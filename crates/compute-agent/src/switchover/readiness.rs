@@ -12,6 +12,7 @@ use tokio::time::{Instant, sleep, timeout};
 use super::locks::{LockWaits, sample_lock_waits};
 use super::processes::Processes;
 use crate::primary::Primary;
+use crate::server::Server;
 use crate::slots;
 use crate::state_limits::LoweredLimits;
 use crate::unlogged::{Destination, UnloggedCopy};
@@ -60,6 +61,17 @@ fn check_status(status: StandbyStatus, call_time: Duration) -> Result<StandbySta
     }))
 }
 
+pub async fn check_unlogged_count(server: &Server, is_forced: bool) -> Result<()> {
+    let unlogged_count = server.count_unlogged_relations().await?;
+    if unlogged_count > MAX_UNLOGGED_RELATION_COUNT && !is_forced {
+        return Err(Error::refused(format!(
+            "the branch has {unlogged_count} unlogged tables, indexes and sequences, and a swap can lose their rows if \
+                there are over {MAX_UNLOGGED_RELATION_COUNT}; drop some, make them logged, or pass --force"
+        )));
+    }
+    Ok(())
+}
+
 impl<'a> Replacement<'a> {
     pub async fn find_ready_server(&self) -> Result<ServerAddress> {
         let StandbyStatus { address, pid, mut missing_settings, .. } = self.wait_for_standby(PROGRESS_INTERVAL).await?;
@@ -71,13 +83,7 @@ impl<'a> Replacement<'a> {
                 missing_settings.join(", ")
             )));
         }
-        let unlogged_count = self.primary.server.count_unlogged_relations().await?;
-        if unlogged_count > MAX_UNLOGGED_RELATION_COUNT && !self.call.is_forced {
-            return Err(Error::refused(format!(
-                "the branch has {unlogged_count} unlogged tables, indexes and sequences, and a swap can lose their rows if \
-                there are over {MAX_UNLOGGED_RELATION_COUNT}; drop some, make them logged, or pass --force"
-            )));
-        }
+        check_unlogged_count(&self.primary.server, self.call.is_forced).await?;
         let server = ServerAddress { compute: self.call.replacement, address, pid };
         self.copy_unlogged_relations(&server).await?;
         Ok(server)

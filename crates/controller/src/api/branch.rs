@@ -25,6 +25,18 @@ pub enum Target {
     BeforeXid(u64),
 }
 
+impl std::fmt::Display for Target {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        match self {
+            Self::Head => write!(formatter, "at its latest commit"),
+            Self::Now => write!(formatter, "at the current time"),
+            Self::Time(time) => write!(formatter, "at {time}"),
+            Self::Lsn(lsn) => write!(formatter, "at LSN {lsn}"),
+            Self::BeforeXid(xid) => write!(formatter, "before the commit of XID {xid}"),
+        }
+    }
+}
+
 /// `POST /v1/databases/{database}/branches` returns a [`Branch`]. It starts no server.
 #[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
@@ -116,6 +128,12 @@ pub struct Branch {
     /// The libraries and collation versions that the branch uses, and that the host of one of its servers lacks.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub host_mismatches: Vec<String>,
+    /// The branch cannot start until log servers return, or it is recovered. Only `GET` requests check it.
+    #[serde(default)]
+    pub needs_recovery: bool,
+    /// Only in the response to a recovery, if that may have lost commits.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub recovered_end: Option<RecoveredEnd>,
     /// What a swap that is in progress is waiting for.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub swap_progress: Option<String>,
@@ -180,6 +198,9 @@ pub struct Installation {
     /// As in `SwapCompute`.
     #[serde(default)]
     pub accept_collation_change: bool,
+    /// Limits the change to the branches of these databases. New databases then keep their installation.
+    #[serde(default)]
+    pub databases: Option<Vec<String>>,
     /// Only checks the libraries and collations of every branch.
     #[serde(default)]
     pub dry_run: bool,
@@ -217,4 +238,14 @@ pub struct SwapSummary {
 pub struct RecoverBranch {
     /// Must be true: acknowledged commits that were only on the lost disks are lost.
     pub accept_data_loss: bool,
+}
+
+/// Where a recovery has ended a branch's data.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize, ToSchema)]
+pub struct RecoveredEnd {
+    #[schema(value_type = String)]
+    pub lsn: Lsn,
+    /// The branch has every commit before this time, and has lost any later one.
+    #[schema(value_type = String, format = DateTime)]
+    pub time: Timestamp,
 }

@@ -20,7 +20,14 @@ pub async fn run_timeline_swap(controller: &Controller, branch: BranchId) -> Res
     tracing::info!(%branch, "swapping a server, because the archive has a higher timeline");
     let (sender, summary) = watch::channel(None);
     controller.timeline_swaps.send(TimelineSwap { branch, summary }).ok();
-    let summary = swap_compute(controller, &RequestId::generate(), branch, &SwapCompute::default()).await?;
+    let summary = swap_compute(
+        controller,
+        &RequestId::generate(),
+        branch,
+        &SwapCompute::default(),
+        "the WAL archive needed a new timeline",
+    )
+    .await?;
     tracing::info!(%branch, ?summary, "swapped a server to a new timeline");
     sender.send_replace(summary);
     Ok(())

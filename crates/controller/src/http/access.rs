@@ -25,6 +25,7 @@ use crate::{audit, tokens};
 const ROUTE_SCOPES: &[(Method, &str, TokenScope)] = &[
     (Method::GET, "/v1/nodes", TokenScope::Read),
     (Method::GET, "/v1/databases", TokenScope::Read),
+    (Method::GET, "/v1/servers", TokenScope::Read),
     (Method::GET, "/v1/databases/{database}", TokenScope::Read),
     (Method::GET, "/v1/databases/{database}/endpoints", TokenScope::Read),
     (Method::GET, "/v1/databases/{database}/branches", TokenScope::Read),

@@ -16,7 +16,7 @@ use crate::operation_records::Operation;
 use crate::operations::run_operation;
 use crate::request::RequestId;
 use crate::tokens::{self, Caller};
-use crate::{branches, restore, scheduled_jobs, uris, views};
+use crate::{branches, needed_recoveries, restore, scheduled_jobs, swap, uris, views};
 
 pub fn build_routes() -> OpenApiRouter<Arc<Controller>> {
     OpenApiRouter::new()
@@ -27,6 +27,7 @@ pub fn build_routes() -> OpenApiRouter<Arc<Controller>> {
         .routes(routes!(unprotect_branch))
         .routes(routes!(restore_branch))
         .routes(routes!(swap_compute, get_swap_progress))
+        .routes(routes!(preview_swap))
         .routes(routes!(recover_branch))
         .routes(routes!(get_branch_uri))
 }
@@ -46,7 +47,8 @@ async fn list_branches(
     Path(database): Path<String>,
 ) -> ApiResult<Vec<Branch>> {
     let database = find_database(&controller, &database).await?;
-    let branches = views::list_branches(&controller, &database, &database.id).await?;
+    let mut branches = views::list_branches(&controller, &database, &database.id).await?;
+    needed_recoveries::mark_branches(&controller, &database, &mut branches).await;
     Ok(Json(branches.into_iter().map(|branch| redact_branch(&caller, branch)).collect()))
 }
 
@@ -74,7 +76,9 @@ async fn show_branch(
 ) -> ApiResult<Branch> {
     let database = find_database(&controller, &database).await?;
     let branch = find_branch_without_waiting(&controller, &database, &branch).await?;
-    Ok(Json(redact_branch(&caller, views::build_branch(&controller, &database, branch.id).await?)))
+    let mut view = views::build_branch(&controller, &database, branch.id).await?;
+    needed_recoveries::mark_branches(&controller, &database, std::slice::from_mut(&mut view)).await;
+    Ok(Json(redact_branch(&caller, view)))
 }
 
 #[utoipa::path(
@@ -175,6 +179,20 @@ async fn swap_compute(
     Ok(Json(Branch { swap, ..views::build_branch(&controller, &database, branch).await? }))
 }
 
+#[utoipa::path(
+    post, path = "/v1/databases/{database}/branches/{branch}/swap-preview",
+    request_body = SwapCompute, responses((status = OK, body = SwapPreview))
+)]
+async fn preview_swap(
+    State(controller): Shared,
+    Path((database, branch)): Path<(String, String)>,
+    Body(options): Body<SwapCompute>,
+) -> ApiResult<SwapPreview> {
+    let branch = find_branch(&controller, &find_database(&controller, &database).await?.value, &branch).await?.value;
+    let preview = swap::preview_swap(&controller, &branch, &options).await?;
+    Ok(Json(SwapPreview { database, branch: branch.name, ..preview }))
+}
+
 /// Returns the branch's `swap_progress` alone. It reveals no password, so polls are not audited.
 #[utoipa::path(get, path = "/v1/databases/{database}/branches/{branch}/swap", responses((status = OK, body = Option<String>)))]
 async fn get_swap_progress(
@@ -217,6 +235,10 @@ async fn recover_branch(
 ) -> ApiResult<Branch> {
     let database = find_database(&controller, &database).await?;
     let branch = find_branch(&controller, &database, &branch).await?.id;
-    let disabled_subscriptions = restore::recover_log(&controller, &request, branch, &options).await?;
-    Ok(Json(Branch { disabled_subscriptions, ..views::build_branch(&controller, &database, branch).await? }))
+    let (recovered_end, disabled_subscriptions) = restore::recover_log(&controller, &request, branch, &options).await?;
+    Ok(Json(Branch {
+        recovered_end,
+        disabled_subscriptions,
+        ..views::build_branch(&controller, &database, branch).await?
+    }))
 }

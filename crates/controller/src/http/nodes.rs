@@ -63,7 +63,7 @@ async fn set_installation(
 ) -> ApiResult<Installation> {
     swap::check_default_installation(&controller, &installation).await?;
     if !installation.dry_run {
-        swap::set_default_installation(&controller, &installation.postgres_directory).await?;
+        swap::set_default_installation(&controller, &installation).await?;
     }
     Ok(Json(installation))
 }

@@ -85,7 +85,7 @@ async fn execute_operation(controller: &Controller, record: &Arc<Versioned<Opera
             )
         }
         Operation::Swap { branch, options } => {
-            encode_result(swap::swap_compute(controller, &request, *branch, options).await)
+            encode_result(swap::swap_compute(controller, &request, *branch, options, "the command `swap`").await)
         }
     }
 }

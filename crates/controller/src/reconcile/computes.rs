@@ -183,5 +183,13 @@ async fn move_compute(controller: &Controller, compute: &ComputeRecord) -> Resul
     if controller.nodes.get_record(node).is_some_and(|node| node.is_draining) {
         return drain_swaps::run_swap(controller, node, compute.branch).await;
     }
-    swap::swap_compute(controller, &RequestId::generate(), compute.branch, &SwapCompute::default()).await.map(drop)
+    swap::swap_compute(
+        controller,
+        &RequestId::generate(),
+        compute.branch,
+        &SwapCompute::default(),
+        "an endpoint needed a larger cache",
+    )
+    .await
+    .map(drop)
 }

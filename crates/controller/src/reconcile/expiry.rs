@@ -16,7 +16,7 @@ use super::cleanup::get_oldest_kept_time;
 use crate::controller::Controller;
 use crate::endpoints::WRITES_ENDPOINT;
 use crate::records::{CreationRecord, PurgeRecord, RequestRecord};
-use crate::{branches, database_deletion, databases, operations, swap, writes_history};
+use crate::{branches, database_deletion, databases, events, operations, swap, writes_history};
 
 /// A retry of an API request must arrive within this time.
 const REQUEST_LIFETIME: Duration = Duration::from_secs(86_400);
@@ -87,8 +87,10 @@ impl ExpiryReconciler {
         if self.last_record_scan_at.elapsed() > RECORD_SCAN_INTERVAL {
             self.last_record_scan_at = Instant::now();
             let partition = rand::random_range(0..RequestRecord::PARTITION_COUNT);
-            self.record_scans
-                .start_step((), |controller| async move { expire_records(&controller, partition, now).await });
+            self.record_scans.start_step((), |controller| async move {
+                events::delete_excess_events(&controller).await?;
+                expire_records(&controller, partition, now).await
+            });
         }
     }
 }

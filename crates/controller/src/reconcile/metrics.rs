@@ -50,11 +50,11 @@ fn build_labels(controller: &Controller, endpoint: &EndpointRecord) -> Option<Me
 }
 
 /// An endpoint for which `get_value` returns `None` has no sample.
-fn register_endpoint_gauge(
+fn register_endpoint_gauge<T: Into<u64>>(
     controller: &Arc<Controller>,
     name: &'static str,
     help: &'static str,
-    get_value: impl Fn(&Controller, &EndpointRecord) -> Option<bool> + Send + Sync + 'static,
+    get_value: impl Fn(&Controller, &EndpointRecord) -> Option<T> + Send + Sync + 'static,
 ) {
     SampledMetric::create_gauge(name, help).register_sampler(&controller.context, controller, move |controller| {
         let read_sample = |endpoint: &EndpointRecord| {
@@ -76,6 +76,10 @@ pub fn register_endpoint_gauges(controller: &Arc<Controller>) {
     });
     register_gauge("endpoint_throttled", "1 if that server's WAL rate is limited", |status| {
         status.backpressure.is_some()
+    });
+    let help = "For how long the endpoint's branch has lacked the commits of writes";
+    register_endpoint_gauge(controller, "endpoint_behind_seconds", help, |controller, endpoint| {
+        Some(crate::endpoint_lag::compute_lag_seconds(controller, endpoint).unwrap_or(0))
     });
     let help = "1 if the scheduled jobs of a read-write endpoint's branch are paused";
     register_endpoint_gauge(controller, "scheduled_jobs_paused", help, |controller, endpoint| {

@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant};
 
-use branchline_metadata::records::{ComputeRecord, ComputeSpec};
+use branchline_metadata::records::{ComputeRecord, ComputeSpec, EventKind, EventRecord};
 use branchline_metadata::{Transaction, Versioned};
 use branchline_types::{ComputeId, Error, Result};
 use parking_lot::Mutex;
@@ -25,6 +25,20 @@ pub async fn abandon_lost_successor(controller: &Controller, current: &Versioned
         controller.metadata.commit_transaction(build_abandonment(current)).await?;
     }
     Ok(())
+}
+
+fn describe_cause(cause: LossCause) -> &'static str {
+    match cause {
+        LossCause::Disconnected => "its host was unreachable",
+        LossCause::StoppedAgent => "its compute agent was stopped",
+        LossCause::CutOffStorage => "its host was cut off from storage",
+        LossCause::ExpiredLease => "its lease expired",
+        LossCause::HungNode => "its compute agent answered nobody",
+        LossCause::SilentStorage => "storage did not answer its host",
+        LossCause::StalledStart => "its start made no progress",
+        LossCause::FailedStart => "it failed to start",
+        LossCause::UnconfirmedRoute => "it did not confirm a route change",
+    }
 }
 
 /// Does nothing unless the primary of `current` is lost. The new server fences the old one when it starts.
@@ -81,7 +95,12 @@ pub async fn replace_lost_server(
         primary
     };
     tracing::warn!(%branch, old_node = %old.node, node = %primary.node, ?cause, "replacing a server");
+    let description = old.describe_replacement(&primary);
+    let event = EventRecord::new(&controller.branches, branch, EventKind::Failover, description, describe_cause(cause));
     let record = current.with_primary(primary);
-    controller.metadata.commit_transaction(Transaction::new().require_unchanged(current).put_record(&record)).await?;
+    controller
+        .metadata
+        .commit_transaction(Transaction::new().require_unchanged(current).put_record(&record).put_record(&event))
+        .await?;
     Ok(())
 }

@@ -1,6 +1,6 @@
 //! Changes the PostgreSQL installation of every server that starts from now on.
 
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 
 use branchline_metadata::Transaction;
 use branchline_metadata::records::{BranchRecord, InstallationRecord, NodeRole};
@@ -18,13 +18,22 @@ pub async fn get_default_installation(controller: &Controller) -> Result<Option<
     Ok(controller.metadata.get_record::<InstallationRecord>(&()).await?.map(|record| record.value.postgres_directory))
 }
 
+fn is_outdated(controller: &Controller, installation: &Installation, branch: &BranchRecord) -> bool {
+    let database = controller.databases.get_record(&branch.id.get_database());
+    let is_selected = |names: &Vec<String>| {
+        database.is_some_and(|database| database.deleted_at.is_none() && names.contains(&database.name))
+    };
+    installation.databases.as_ref().is_none_or(is_selected)
+        && branch.postgres_directory.as_ref() != Some(&installation.postgres_directory)
+}
+
 /// Returns `Refused` if a branch, running or stopped, would lose a library or change a collation on every host.
 pub async fn check_default_installation(controller: &Controller, installation: &Installation) -> Result<()> {
     let directory = Some(installation.postgres_directory.as_path());
     let is_affected = |branch: &BranchRecord| {
         let database = controller.databases.get_record(&branch.id.get_database());
         let is_live = branch.deleted_at.is_none() && database.is_some_and(|database| database.deleted_at.is_none());
-        is_live && branch.postgres_directory.as_deref() != directory
+        is_live && is_outdated(controller, installation, branch)
     };
     let branches = controller.branches.list_records(&());
     let branches: Vec<_> = branches.iter().filter(|branch| is_affected(branch)).map(|branch| branch.id).collect();
@@ -35,7 +44,8 @@ pub async fn check_default_installation(controller: &Controller, installation: &
 }
 
 /// A stopped branch can start on any compute agent, so each of them must accept `directory`.
-pub async fn set_default_installation(controller: &Controller, directory: &Path) -> Result<()> {
+pub async fn set_default_installation(controller: &Controller, installation: &Installation) -> Result<()> {
+    let directory = &installation.postgres_directory;
     let request = CheckInstallation { directory: directory.to_owned() };
     let nodes = controller.nodes.list_records(&());
     let checks = nodes.iter().filter(|node| node.is_eligible_for(NodeRole::ComputeAgent)).map(|node| async {
@@ -43,11 +53,13 @@ pub async fn set_default_installation(controller: &Controller, directory: &Path)
     });
     try_join_all(checks).await?;
     let metadata = &controller.metadata;
-    metadata.put_record(&InstallationRecord { postgres_directory: directory.to_owned() }).await?;
+    if installation.databases.is_none() {
+        metadata.put_record(&InstallationRecord { postgres_directory: directory.to_owned() }).await?;
+    }
     // Each round also finds the branches that inherited the old installation during the previous one.
     loop {
         let mut branches = metadata.list_records::<BranchRecord>(&()).await?;
-        branches.retain(|branch| branch.postgres_directory.as_deref() != Some(directory));
+        branches.retain(|branch| is_outdated(controller, installation, branch));
         if branches.is_empty() {
             return Ok(());
         }

@@ -11,6 +11,7 @@
 //! instead.
 
 mod installation;
+mod preview;
 mod summary;
 mod switchover;
 
@@ -24,6 +25,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
 pub use self::installation::{check_default_installation, get_default_installation, set_default_installation};
+pub use self::preview::preview_swap;
 pub use self::summary::complete_summary;
 use self::switchover::Switchover;
 use crate::api::{SwapCompute, SwapSummary};
@@ -52,15 +54,16 @@ pub async fn swap_compute(
     request: &RequestId,
     branch: BranchId,
     options: &SwapCompute,
+    cause: &str,
 ) -> Result<Option<SwapSummary>> {
-    run_swap(controller, request, branch, options, false).await
+    run_swap(controller, request, branch, options, cause, false).await
 }
 
 /// Swaps a server that nobody has asked to move. So it is `Refused` if that could end a connection.
 pub async fn rebalance_server(controller: &Controller, branch: BranchId, node: &NodeName) -> Result<()> {
     let timeout_millis = Some(REBALANCING_TIMEOUT.as_millis() as u64);
     let options = SwapCompute { node: Some(node.to_string()), timeout_millis, ..SwapCompute::default() };
-    run_swap(controller, &RequestId::generate(), branch, &options, true).await.map(drop)
+    run_swap(controller, &RequestId::generate(), branch, &options, "the hosts' load was uneven", true).await.map(drop)
 }
 
 async fn run_swap(
@@ -68,6 +71,7 @@ async fn run_swap(
     request: &RequestId,
     branch: BranchId,
     options: &SwapCompute,
+    cause: &str,
     keeps_connections: bool,
 ) -> Result<Option<SwapSummary>> {
     let timeout = options.timeout_millis.map_or(DEFAULT_TIMEOUT, Duration::from_millis);
@@ -76,7 +80,7 @@ async fn run_swap(
     let deadline =
         Instant::now().checked_add(timeout).ok_or_else(|| Error::invalid_input("the timeout is too long"))?;
     let build_transaction = || async {
-        match build_assignment(controller, branch, options, deadline).await? {
+        match build_assignment(controller, branch, options, cause, deadline).await? {
             (_, (_, SwapPlan::Start | SwapPlan::Restart)) if keeps_connections => Err(build_unresponsive_error()),
             assignment => Ok(assignment),
         }
@@ -142,6 +146,7 @@ async fn build_assignment(
     controller: &Controller,
     branch: BranchId,
     options: &SwapCompute,
+    cause: &str,
     deadline: Instant,
 ) -> Result<(Transaction, (ComputeId, SwapPlan))> {
     if let Some(current) = controller.metadata.get_record::<ComputeRecord>(&branch).await?
@@ -161,13 +166,13 @@ async fn build_assignment(
     let (transaction, plan) = match &current {
         Some(current) if is_serving => {
             prepare_primary(controller, current).await;
-            let record = set_replacement(controller, current, spec, INITIAL_PROGRESS);
+            let record = set_replacement(controller, current, spec, cause, INITIAL_PROGRESS);
             (Transaction::new().put_record(&record), SwapPlan::Switch)
         }
-        Some(_) => {
+        Some(current) => {
             let spec = standby.filter(|standby| ComputeSpec { id, ..(*standby).clone() } == spec).unwrap_or(&spec);
             id = spec.id;
-            (spec.build_promotion(&controller.metadata, branch).await?, SwapPlan::Restart)
+            (build_restart(controller, current, spec, cause).await?, SwapPlan::Restart)
         }
         None => (spec.build_promotion(&controller.metadata, branch).await?, SwapPlan::Start),
     };
@@ -213,14 +218,28 @@ async fn wait_for_swappable_server(
     }
 }
 
+/// Returns the transaction that makes `spec` the primary without a handover.
+async fn build_restart(
+    controller: &Controller,
+    current: &ComputeRecord,
+    spec: &ComputeSpec,
+    cause: &str,
+) -> Result<Transaction> {
+    let description = current.get_primary().describe_replacement(spec);
+    let cause = format!("{cause}; the old server did not respond");
+    let event = EventRecord::new(&controller.branches, current.branch, EventKind::Restart, description, cause);
+    Ok(spec.build_promotion(&controller.metadata, current.branch).await?.put_record(&event))
+}
+
 fn set_replacement(
     controller: &Controller,
     current: &ComputeRecord,
     spec: ComputeSpec,
+    cause: &str,
     progress: &str,
 ) -> ComputeRecord {
     let expires_at = controller.clock.get_time() + REPLACEMENT_LIFETIME;
-    current.with_replacement(Some(Replacement { spec, expires_at, progress: progress.into() }))
+    current.with_replacement(Some(Replacement { spec, expires_at, progress: progress.into(), cause: cause.into() }))
 }
 
 async fn choose_spec(

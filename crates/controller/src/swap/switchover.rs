@@ -15,7 +15,8 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::summary::complete_summary;
 use super::{
-    INITIAL_PROGRESS, build_abandonment, confirm_primary_state, holds_handover, list_gateways, set_replacement,
+    INITIAL_PROGRESS, build_abandonment, build_restart, confirm_primary_state, holds_handover, list_gateways,
+    set_replacement,
 };
 use crate::api::SwapSummary;
 use crate::computes;
@@ -81,7 +82,7 @@ impl Switchover<'_> {
                 return Ok(());
             }
             let replacement = record.as_ref().and_then(|record| self.get_replacement(record));
-            let (Some(record), Some(Replacement { spec, .. })) = (&record, replacement) else {
+            let (Some(record), Some(Replacement { spec, cause, .. })) = (&record, replacement) else {
                 // Only a stop leaves the branch as the swap found it.
                 let build_error = if record.is_none() && !has_switched { Error::refused } else { Error::internal };
                 return Err(build_error(
@@ -102,7 +103,12 @@ impl Switchover<'_> {
                     return Err(Error::internal(format!("the swap failed, because node {} is unreachable", spec.node)));
                 }
                 let record_promotion = || async {
-                    let promotion = spec.build_promotion(metadata, self.branch).await?;
+                    let promotion = if has_switched {
+                        let event = record.describe_swap(&self.controller.branches, spec, cause);
+                        spec.build_promotion(metadata, self.branch).await?.put_record(&event)
+                    } else {
+                        build_restart(self.controller, record, spec, cause).await?
+                    };
                     metadata.commit_transaction(promotion.require_unchanged(record)).await
                 };
                 retry_until_timeout(remaining_time, record_promotion).await?;
@@ -177,7 +183,13 @@ impl Switchover<'_> {
             if let Some(record) = self.controller.computes.get_record(&self.branch)
                 && let Some(replacement) = self.get_replacement(&record)
             {
-                let renewed = set_replacement(self.controller, &record, replacement.spec.clone(), &progress.lock());
+                let renewed = set_replacement(
+                    self.controller,
+                    &record,
+                    replacement.spec.clone(),
+                    &replacement.cause,
+                    &progress.lock(),
+                );
                 let transaction = Transaction::new().require_unchanged(&record).put_record(&renewed);
                 self.controller.metadata.commit_transaction(transaction).await.ok();
             }

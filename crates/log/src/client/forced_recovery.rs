@@ -61,6 +61,19 @@ impl LogClient {
         }
     }
 
+    /// Tells whether the log servers that answer now cannot safely continue `log`. It changes nothing.
+    pub async fn needs_recovery(&self, log: &LogRecord) -> Result<bool> {
+        if log.missing_commit.is_some() || log.may_lack_epochs {
+            return Ok(true);
+        }
+        if let Some(epoch) = log.get_open_epoch()
+            && self.create_recoverer(log.branch, epoch).survey_replicas(false).await.check_quorum().is_err()
+        {
+            return Ok(true);
+        }
+        Ok(self.find_missing_wal(log.branch, log.get_closed_end().lsn).await?.is_some())
+    }
+
     async fn is_log_unchanged(&self, log: &Versioned<LogRecord>) -> Result<bool> {
         Ok(self.get_metadata().get_required::<LogRecord>(&log.branch).await?.revision == log.revision)
     }

@@ -25,6 +25,9 @@ pub struct Replacement {
     pub expires_at: Timestamp,
     /// What the swap is waiting for, as text for users.
     pub progress: String,
+    /// For the swap's `EventRecord`.
+    #[serde(default)]
+    pub cause: String,
 }
 
 /// A server of a branch, by its role.
@@ -143,6 +146,8 @@ pub enum ComputeState {
         pid: u32,
         /// A standing standby is warm and current, so that a failover to it is faster than a restart.
         is_ready: bool,
+        #[serde(default)]
+        postgres_version: String,
     },
     /// The postmaster with process ID `pid` accepts connections at `address` (`HOST:PORT`).
     Running {
@@ -169,7 +174,7 @@ pub enum ComputeState {
 
 impl ComputeState {
     pub fn get_ready_standby_pid(&self) -> Option<u32> {
-        if let Self::Standby { pid, is_ready: true } = *self { Some(pid) } else { None }
+        if let Self::Standby { pid, is_ready: true, .. } = *self { Some(pid) } else { None }
     }
 
     pub fn get_failure(&self) -> Option<&str> {

@@ -293,3 +293,12 @@ pub struct RevokeStaleLogin {
     pub branch: BranchId,
 }
 define_call!(RevokeStaleLogin => ());
+
+/// Reports what a swap of the branch's primary would wait for or end. It delays no transaction.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct PreviewSwitch {
+    pub compute: ComputeId,
+    pub gateway_addresses: Vec<String>,
+    pub is_forced: bool,
+}
+define_call!(PreviewSwitch => SwapReport);

@@ -131,7 +131,12 @@ impl Clients {
         let add_replacement = |compute: &mut ComputeRecord| {
             let spec = ComputeSpec { id: holder, ..compute.get_primary().clone() };
             let expires_at = Timestamp::now() + PIN_DURATION;
-            *compute = compute.with_replacement(Some(Replacement { spec, expires_at, progress: String::new() }));
+            *compute = compute.with_replacement(Some(Replacement {
+                spec,
+                expires_at,
+                progress: String::new(),
+                cause: String::new(),
+            }));
             Ok(())
         };
         metadata.update_record(&branch, add_replacement).await?;

@@ -1,0 +1,30 @@
+//! Records the restarts of a server on its own host, which change no assignment.
+
+use std::time::Duration;
+
+use branchline_metadata::Transaction;
+use branchline_metadata::records::{BranchRecord, EventKind, EventRecord};
+use branchline_types::{BranchId, ComputeId};
+
+use crate::cluster_client::ClusterClient;
+
+const RETRY_DELAY: Duration = Duration::from_secs(2);
+
+/// Returns the cause of a restart if `compute` has run under an earlier process of this agent.
+pub fn describe_earlier_run(cluster: &ClusterClient, branch: BranchId, compute: ComputeId) -> Option<String> {
+    let writer = cluster.log.get_logs().get_record(&branch)?.epochs.last()?.writer;
+    (writer == compute).then(|| "its compute agent restarted".to_owned())
+}
+
+/// It returns at once, so that etcd delays no server.
+pub fn record_restart(cluster: &ClusterClient, branch: BranchId, cause: String) {
+    let description = format!("on {}", cluster.context.name);
+    let event = EventRecord::new(&cluster.records.branches, branch, EventKind::Restart, description, cause);
+    let transaction = Transaction::new().require_present::<BranchRecord>(&branch).put_record(&event);
+    let metadata = cluster.records.metadata.clone();
+    tokio::spawn(async move {
+        while metadata.commit_transaction(transaction.clone()).await.is_err_and(|error| error.is_retryable()) {
+            tokio::time::sleep(RETRY_DELAY).await;
+        }
+    });
+}
