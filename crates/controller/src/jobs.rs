@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use branchline_jobs::{CancelJob, GetJobProgress, JobStatus, JobTask, ReadJobOutput, RunJob, SnapshotId};
 use branchline_metadata::Transaction;
-use branchline_metadata::records::{BranchRecord, DatabaseRecord};
-use branchline_types::{BranchId, Error, ErrorKind, Lsn, NodeName, Result};
+use branchline_metadata::records::{BranchRecord, ComputeRecord, DatabaseRecord};
+use branchline_types::{BranchId, ComputeId, Error, ErrorKind, Lsn, NodeName, Result};
 use futures::future::{join_all, try_join_all};
 use serde::de::DeserializeOwned;
 use serde_json::Value;
@@ -127,6 +127,9 @@ impl Supervisor<'_> {
         let (job, task, snapshots) = (self.job.clone(), self.task.clone(), self.snapshots.clone());
         let call = RunJob { job, branch, compute: server.id, task, snapshots };
         let needed_snapshots = match controller.call_node(&server.node, &call, CALL_TIMEOUT).await? {
+            JobStatus::Finished(Err(error)) if self.is_replaced(server.id).await? => {
+                return Ok(Some(Err(Error::unavailable(error))));
+            }
             JobStatus::Finished(result) => return Ok(Some(result.map(|value| (value, server.node)))),
             JobStatus::Running { needed_snapshots } => needed_snapshots,
         };
@@ -137,6 +140,11 @@ impl Supervisor<'_> {
         let (_, branches) = tokio::try_join!(try_join_all(deletions), try_join_all(creations))?;
         self.snapshots = needed_snapshots.into_keys().zip(branches).collect();
         Ok(None)
+    }
+
+    async fn is_replaced(&self, server: ComputeId) -> Result<bool> {
+        let compute = self.controller.metadata.get_record::<ComputeRecord>(&self.branch).await?;
+        Ok(compute.is_none_or(|compute| compute.get_primary().id != server))
     }
 
     async fn ensure_snapshot(&self, id: SnapshotId, lsn: Lsn, node: &NodeName) -> Result<BranchId> {

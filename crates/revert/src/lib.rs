@@ -14,6 +14,7 @@
 mod apply;
 mod catalog;
 mod chains;
+mod collections;
 mod diff;
 mod heap_records;
 mod marker;

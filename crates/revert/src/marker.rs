@@ -1,10 +1,12 @@
 //! The transactional logical message in which a reversal lists its rows. It commits with them, so it is exact after any crash.
 
+use base64::Engine;
+use base64::prelude::BASE64_STANDARD;
 use serde::{Deserialize, Serialize};
 
 use crate::chains::Location;
 
-/// The content is a [`Marker`] in postcard's encoding. A new layout needs a new prefix.
+/// A new layout of [`Marker`] needs a new prefix.
 pub const MARKER_PREFIX: &str = "branchline.revert.v1";
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -13,6 +15,17 @@ pub struct Marker {
     /// Includes each named transaction that wrote one of the rows.
     pub xids: Vec<u64>,
     pub rows: Vec<MarkedRow>,
+}
+
+impl Marker {
+    /// Output plugins pass the content on as text, so it is ASCII.
+    pub fn encode_content(&self) -> String {
+        BASE64_STANDARD.encode(postcard::to_stdvec(self).expect("a marker serializes"))
+    }
+
+    pub fn decode_content(content: &[u8]) -> Option<Self> {
+        postcard::from_bytes(&BASE64_STANDARD.decode(content).ok()?).ok()
+    }
 }
 
 /// The reverted part of a chain. `last_xid` and `last_location` identify its last write.

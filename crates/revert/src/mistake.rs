@@ -10,11 +10,14 @@ use foldhash::{HashMap, HashSet};
 
 use crate::catalog::{self, Table, Tables};
 use crate::chains::{Chain, ChainIndex, ChainTracker, FileRole, StateIndex};
+use crate::collections::{FILE_DIRECTORY, LargeVec, collect_items};
 use crate::session::{Row, Session};
 use crate::wal::{Commit, WalReader, find_commits};
 use crate::{RowReport, RowStatus, TransactionSet};
 
 const PROGRESS_INTERVAL_BYTES: u64 = 16 << 20;
+/// `pg_statistic` and `pg_statistic_ext_data`. No result depends on them.
+const STATISTICS_CATALOGS: [Oid; 2] = [2619, 3429];
 
 pub enum Purpose<'a> {
     Diff { table: Option<&'a str> },
@@ -62,6 +65,7 @@ fn list_files(table: &Table, database: Oid) -> impl Iterator<Item = (RelationId,
 impl<'a> Mistake<'a> {
     /// Follows the chains up to the last commit, and refuses the changes that have no exact reversal.
     pub async fn load(context: &'a JobContext, transactions: &TransactionSet, purpose: Purpose<'_>) -> Result<Self> {
+        FILE_DIRECTORY.set(context.host.directory.clone());
         context.report_progress("finding the commits".into());
         let (commits, files) = find_commits(&context.host.log, transactions).await?;
         let database = find_database(&files)?;
@@ -95,7 +99,10 @@ impl<'a> Mistake<'a> {
                 file.number
             )));
         }
-        let tables: Tables = tables.into_iter().filter(|(_, table)| is_selected(&table.lineage)).collect();
+        let tables: Tables = tables
+            .into_iter()
+            .filter(|(oid, table)| is_selected(&table.lineage) && !STATISTICS_CATALOGS.contains(oid))
+            .collect();
 
         let mut unlogged_tables = catalog::list_unlogged_tables(&session).await?;
         unlogged_tables.retain(|table| is_selected(&table.lineage));
@@ -163,9 +170,11 @@ impl<'a> Mistake<'a> {
         self.tracker.borrow().chains[index as usize]
     }
 
-    pub fn list_changed_rows(&self) -> Vec<ChainIndex> {
+    pub fn list_changed_rows(&self) -> LargeVec<ChainIndex> {
         let tracker = self.tracker.borrow();
-        tracker.chains.iter().zip(0..).filter(|(chain, _)| chain.has_net_change()).map(|(_, index)| index).collect()
+        collect_items(
+            tracker.chains.iter().zip(0..).filter(|(chain, _)| chain.has_net_change()).map(|(_, index)| index),
+        )
     }
 
     pub fn get_root_table(&self, chain: &Chain) -> &Table {

@@ -9,6 +9,7 @@ use tokio_postgres::types::Type;
 
 use crate::catalog::{Table, load_tables};
 use crate::chains::{ChainIndex, StateIndex, Version};
+use crate::collections::{LargeVec, collect_items};
 use crate::heap_records::Tid;
 use crate::mistake::Mistake;
 use crate::session::{Row, Session, SqlResult, TID_PLAN, format_output};
@@ -70,14 +71,14 @@ fn assign_states(reads: &mut [VersionRead]) {
 pub struct RowValues {
     pub spool: Spool,
     /// The versions before and after the mistake, for each chain.
-    entries: RefCell<Vec<[SpoolEntry; 2]>>,
+    entries: RefCell<LargeVec<[SpoolEntry; 2]>>,
 }
 
 impl RowValues {
     pub async fn load(mistake: &Mistake<'_>, rows: &[ChainIndex], session_count: usize) -> Result<Self> {
-        let entries = RefCell::new(vec![Default::default(); mistake.tracker.borrow().chains.len()]);
+        let entries = RefCell::new(collect_items(mistake.tracker.borrow().chains.iter().map(|_| Default::default())));
         let values = Self { spool: Spool::create_in(&mistake.context.host.directory)?, entries };
-        let mut reads = Vec::new();
+        let mut reads = collect_items([]);
         for &index in rows {
             let chain = mistake.get_chain(index);
             for (version, is_after) in [(chain.before, false), (chain.after, true)] {

@@ -12,7 +12,6 @@ use std::cell::{Cell, RefCell};
 use std::time::Duration;
 
 use branchline_types::{Error, Result};
-use foldhash::HashMap;
 use futures::future::try_join_all;
 use tokio::time::{Instant, sleep};
 
@@ -20,6 +19,7 @@ pub use self::merge::{Policies, load_policies};
 use self::transaction::Locking;
 use crate::RevertTransactions;
 use crate::chains::{Chain, ChainIndex};
+use crate::collections::{LargeMap, collect_items};
 use crate::mistake::Mistake;
 use crate::session::{Row, Session, SqlError};
 use crate::spool::SpoolEntry;
@@ -56,7 +56,7 @@ pub struct Note {
 #[derive(Default)]
 pub struct Outcome {
     /// Has each row that is not clean.
-    pub notes: HashMap<ChainIndex, Note>,
+    pub notes: LargeMap<ChainIndex, Note>,
 }
 
 impl Outcome {
@@ -85,7 +85,6 @@ impl<'a> Reverter<'a> {
         Self { mistake, values, options, policies, target, has_committed: Cell::new(false) }
     }
 
-    /// It is also true while a commit's outcome is unknown.
     pub fn has_committed(&self) -> bool {
         self.has_committed.get()
     }
@@ -94,7 +93,7 @@ impl<'a> Reverter<'a> {
         if !self.options.batched {
             return self.revert_together(&sessions[0], rows).await;
         }
-        let (outcome, mut pending_rows) = (RefCell::new(Outcome::default()), rows.to_vec());
+        let (outcome, mut pending_rows) = (RefCell::new(Outcome::default()), collect_items(rows.iter().copied()));
         loop {
             self.revert_batches(sessions, &pending_rows, &outcome).await?;
             let previous_count = pending_rows.len();

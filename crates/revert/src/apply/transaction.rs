@@ -12,6 +12,7 @@ use super::statements::{WriteResult, execute_writes};
 use super::{Outcome, Reverter, Target, Verdict};
 use crate::catalog::{KeyRole, Tables, load_tables};
 use crate::chains::{Chain, ChainIndex, ChainState};
+use crate::collections::collect_items;
 use crate::marker::MARKER_PREFIX;
 use crate::session::{Session, SqlError, SqlResult};
 
@@ -84,9 +85,10 @@ impl Reverter<'_> {
         let names: Vec<_> = reverted_roots.iter().map(|root| tables[root].listed_name.as_str()).collect();
         let query = format!("SELECT set_config('{REVERTED_TABLES_SETTING}', $1, true)");
         session.client.query_typed(&query, &[(&names.join("\n"), Type::TEXT)]).await?;
+        // After a failed commit, only the log tells the outcome, so the whole job starts again.
+        session.execute_statements("COMMIT").await.map_err(Error::from)?;
         self.has_committed.set(true);
-        // After a failed commit, only the log tells the outcome.
-        session.execute_statements("COMMIT").await.map_err(|error| Error::from(error).into())
+        Ok(())
     }
 
     /// Returns the tables that the rows can be in. Their definitions cannot change until the transaction ends.
@@ -143,11 +145,10 @@ impl Reverter<'_> {
 
     /// Repeats the rows that were stale or violated a constraint, until a pass changes nothing.
     async fn write_rows(&self, attempt: &mut Attempt<'_>, rows: &[ChainIndex], outcome: &mut Outcome) -> SqlResult<()> {
-        let mut pending_rows = rows.to_vec();
-        pending_rows.retain(|index| !outcome.notes.contains_key(index));
+        let mut pending_rows = collect_items(rows.iter().copied().filter(|index| !outcome.notes.contains_key(index)));
         let mut stale_pass_count = 0;
         while !pending_rows.is_empty() {
-            let (mut repeated_rows, mut has_written, mut has_stale_rows) = (Vec::new(), false, false);
+            let (mut repeated_rows, mut has_written, mut has_stale_rows) = (collect_items([]), false, false);
             let mut remaining_count = pending_rows.len();
             for rows in self.values.split_rows(&pending_rows, ROWS_PER_STATEMENT) {
                 if !self.options.batched {
@@ -225,9 +226,8 @@ impl Reverter<'_> {
         keys.spool_keys(&self.values.spool)?;
         if !reverted_rows.is_empty() {
             let marker = self.mistake.tracker.borrow().build_marker(reverted_rows.iter().copied());
-            let content = postcard::to_stdvec(&marker).map_err(Error::internal)?;
             let query = format!("SELECT FROM pg_logical_emit_message(true, '{MARKER_PREFIX}', $1)");
-            session.client.query_typed(&query, &[(&content, Type::BYTEA)]).await?;
+            session.client.query_typed(&query, &[(&marker.encode_content(), Type::TEXT)]).await?;
         }
         Ok((reverted_rows.len(), plan.stale_rows))
     }

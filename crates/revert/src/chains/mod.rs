@@ -11,12 +11,10 @@ use branchline_types::{Error, RelationId, Result};
 use foldhash::{HashMap, HashSet};
 use serde::{Deserialize, Serialize};
 
+use crate::collections::{LargeMap, LargeSet, LargeVec, PendingItems, collect_items};
 use crate::heap_records::{HeapChange, Tid, visit_heap_changes};
 use crate::marker::{MARKER_PREFIX, MarkedRow, Marker};
 use crate::wal::{Commit, decode_completion};
-
-/// Bounds the agent's memory.
-const MAX_TRACKED_VERSIONS: usize = 20_000_000;
 
 pub type ChainIndex = u32;
 /// `2 * n` is the state just before the mistake's commit with index `n`, and `2 * n + 1` is the state just after it.
@@ -96,9 +94,8 @@ struct Write {
     new: Option<Location>,
 }
 
-#[derive(Default)]
 pub struct ChainTracker {
-    pub chains: Vec<Chain>,
+    pub chains: LargeVec<Chain>,
     /// The partitioned tables in which the mistake has moved a row.
     pub moved_roots: HashSet<Oid>,
     /// `None` for a diff, in which another transaction's write ends a chain.
@@ -110,17 +107,20 @@ pub struct ChainTracker {
     committed_count: u32,
     recent_xid: u64,
     write_count: u64,
-    live_chains: HashMap<Location, ChainIndex>,
+    live_chains: LargeMap<Location, ChainIndex>,
     /// `first_state` of the versions that other transactions have created between the mistake's commits.
-    creation_states: HashMap<Location, StateIndex>,
-    pending_writes: HashMap<Xid, Vec<Write>>,
+    creation_states: LargeMap<Location, StateIndex>,
+    pending_writes: PendingItems<Write>,
     /// Includes each uncommitted successor of a live version.
-    pending_locations: HashSet<Location>,
-    pending_markers: HashMap<Xid, Vec<Marker>>,
+    pending_locations: LargeSet<Location>,
+    /// The rows of reversals of the mistake. The flag marks those of `reverting_job`.
+    pending_marked_rows: PendingItems<(MarkedRow, bool)>,
+    /// The members of `reversal_xids` that each transaction reverts.
+    pending_reverted_reversals: PendingItems<u64>,
     /// The source and the root table of each move that awaits its insertion.
     pending_moves: HashMap<Xid, (Location, Oid)>,
     /// Chains by the XID and location of the mistake's last write. It is built for the first marker.
-    chains_by_last_write: Option<HashMap<(u64, Location), ChainIndex>>,
+    chains_by_last_write: Option<LargeMap<(u64, Location), ChainIndex>>,
     reversal_xids: HashSet<u64>,
 }
 
@@ -131,7 +131,26 @@ impl ChainTracker {
             open_xids.extend(commit.subtransactions.iter().chain([&(commit.xid as Xid)]).map(|&xid| (xid, index)));
         }
         let commit_xids = commits.iter().map(|commit| commit.xid).collect();
-        Self { reverting_job, files, commit_xids, open_xids, recent_xid: commits[0].xid, ..Self::default() }
+        Self {
+            reverting_job,
+            files,
+            commit_xids,
+            open_xids,
+            recent_xid: commits[0].xid,
+            chains: collect_items([]),
+            committed_count: 0,
+            write_count: 0,
+            chains_by_last_write: None,
+            moved_roots: Default::default(),
+            live_chains: Default::default(),
+            creation_states: Default::default(),
+            pending_writes: Default::default(),
+            pending_locations: Default::default(),
+            pending_marked_rows: Default::default(),
+            pending_reverted_reversals: Default::default(),
+            pending_moves: Default::default(),
+            reversal_xids: Default::default(),
+        }
     }
 
     pub fn add_record(&mut self, record: &Record) -> Result<()> {
@@ -142,7 +161,7 @@ impl ChainTracker {
         if record.header.resource_manager == ResourceManager::LOGICAL_MESSAGE
             && let Event::LogicalMessage { is_transactional: true, prefix, content, .. } = record.decode_event()?
             && prefix == MARKER_PREFIX.as_bytes()
-            && let Ok(marker) = postcard::from_bytes(content)
+            && let Some(marker) = Marker::decode_content(content)
         {
             self.add_marker(xid, marker);
         }
@@ -164,8 +183,15 @@ impl ChainTracker {
     }
 
     fn add_marker(&mut self, xid: Xid, marker: Marker) {
-        if self.reverting_job.is_some() {
-            self.pending_markers.entry(xid).or_default().push(marker);
+        let Some(job) = &self.reverting_job else { return };
+        let marked_xids: HashSet<_> = marker.xids.into_iter().collect();
+        for &reversal in self.reversal_xids.intersection(&marked_xids) {
+            self.pending_reverted_reversals.add_item(xid, reversal);
+        }
+        if self.commit_xids.iter().any(|xid| marked_xids.contains(xid)) {
+            for row in marker.rows {
+                self.pending_marked_rows.add_item(xid, (row, marker.job == *job));
+            }
         }
     }
 
@@ -199,10 +225,8 @@ impl ChainTracker {
     }
 
     fn add_write(&mut self, xid: Xid, old: Option<Location>, new: Option<Location>) -> Result<()> {
-        if self.chains.len() + self.creation_states.len() >= MAX_TRACKED_VERSIONS {
-            return Err(Error::refused(format!(
-                "the command would track over {MAX_TRACKED_VERSIONS} rows; select fewer transactions or tables"
-            )));
+        if self.chains.len() >= ChainIndex::MAX as usize {
+            return Err(Error::refused(format!("the transactions have changed over {} rows", ChainIndex::MAX)));
         }
         self.write_count += 1;
         let write = Write { number: self.write_count, xid, old, new };
@@ -214,7 +238,7 @@ impl ChainTracker {
             || old.is_some_and(|old| self.live_chains.contains_key(&old) || self.pending_locations.contains(&old))
         {
             self.pending_locations.extend(new);
-            self.pending_writes.entry(xid).or_default().push(write);
+            self.pending_writes.add_item(xid, write);
         }
         Ok(())
     }
@@ -263,14 +287,15 @@ impl ChainTracker {
         self.recent_xid = widen_xid(xid, self.recent_xid);
         let is_mistake = self.open_xids.contains_key(&xid);
         self.committed_count += u32::from(is_mistake);
-        let (mut writes, mut markers) = (Vec::new(), Vec::new());
+        let (mut writes, mut marked_rows, mut reversals) = (collect_items([]), collect_items([]), collect_items([]));
         for xid in subtransactions.chain([xid]) {
             if let Some((source, _)) = self.pending_moves.remove(&xid) {
                 self.add_write(xid, Some(source), None)?;
             }
             self.open_xids.remove(&xid);
-            writes.extend(self.pending_writes.remove(&xid).unwrap_or_default());
-            markers.extend(self.pending_markers.remove(&xid).unwrap_or_default());
+            self.pending_writes.move_items(xid, &mut writes);
+            self.pending_marked_rows.move_items(xid, &mut marked_rows);
+            self.pending_reverted_reversals.move_items(xid, &mut reversals);
         }
         for location in writes.iter().filter_map(|write| write.new) {
             self.pending_locations.remove(&location);
@@ -279,9 +304,12 @@ impl ChainTracker {
         if !is_commit || is_mistake {
             return Ok(());
         }
-        let mut is_reversal = false;
-        for marker in &markers {
-            is_reversal |= self.apply_marker(marker);
+        if !reversals.is_empty() {
+            self.mark_reapplied_chains(&reversals.into_iter().collect());
+        }
+        let is_reversal = !marked_rows.is_empty();
+        if is_reversal {
+            self.mark_reverted_chains(&marked_rows);
         }
         writes.sort_unstable_by_key(|write| write.number);
         writes.into_iter().try_for_each(|write| self.apply_other_write(write, is_reversal))
@@ -316,26 +344,22 @@ impl ChainTracker {
         chain
     }
 
-    /// Tells whether the marker's transaction reverts a part of the mistake.
-    fn apply_marker(&mut self, marker: &Marker) -> bool {
-        let marked_xids: HashSet<_> = marker.xids.iter().copied().collect();
-        if self.reversal_xids.extract_if(|xid| marked_xids.contains(xid)).count() > 0 {
-            for chain in self.chains.iter_mut() {
-                if matches!(chain.state, ChainState::Reverted { .. }) && marked_xids.contains(&chain.later_xid) {
-                    (chain.state, chain.later_xid) = (ChainState::Reapplied, self.recent_xid);
-                }
+    fn mark_reapplied_chains(&mut self, reversals: &HashSet<u64>) {
+        self.reversal_xids.retain(|xid| !reversals.contains(xid));
+        for chain in &mut self.chains {
+            if matches!(chain.state, ChainState::Reverted { .. }) && reversals.contains(&chain.later_xid) {
+                (chain.state, chain.later_xid) = (ChainState::Reapplied, self.recent_xid);
             }
         }
-        if !self.commit_xids.iter().any(|xid| marked_xids.contains(xid)) {
-            return false;
-        }
+    }
+
+    fn mark_reverted_chains(&mut self, rows: &[(MarkedRow, bool)]) {
         self.reversal_xids.insert(self.recent_xid);
         let chains_by_last_write = self.chains_by_last_write.take().unwrap_or_else(|| {
             let get_key = |chain: &Chain| (self.commit_xids[chain.last_commit as usize], chain.last_location);
             self.chains.iter().map(get_key).zip(0..).collect()
         });
-        let is_own_job = self.reverting_job.as_ref() == Some(&marker.job);
-        for row in &marker.rows {
+        for &(row, is_own_job) in rows {
             let Some(&index) = chains_by_last_write.get(&(row.last_xid, row.last_location)) else { continue };
             let is_whole = self.commit_xids[self.chains[index as usize].first_commit as usize] == row.first_xid;
             let chain = self.record_later_write(index);
@@ -352,6 +376,5 @@ impl ChainTracker {
             }
         }
         self.chains_by_last_write = Some(chains_by_last_write);
-        true
     }
 }
