@@ -4,26 +4,27 @@ use std::ffi::OsStr;
 use std::time::{Duration, Instant};
 
 use branchline_controller::api::{
-    self, Branch, CreateDatabase, Database, Endpoint, HistoryEntry, HistoryQuery, RestoreBranch, SetEndpoint,
-    SwapCompute, Target, Uri,
+    self, Branch, CreateDatabase, Database, Endpoint, HistoryEntry, HistoryQuery, RestoreBranch, Reversal,
+    RevertTransactions, SetEndpoint, SwapCompute, Target, Uri,
 };
 use branchline_local_cluster::{ClusterOptions, LocalCluster};
 use branchline_runtime::CleanupGuard;
 use branchline_types::{Error, Result, Timestamp};
 use branchline_workload::{
-    FULL_SPEED_DURATION, Summary, Traffic, TrafficConfig, TrafficHistory, load_orders, verify_orders,
+    Counters, FULL_SPEED_DURATION, Summary, Traffic, TrafficConfig, TrafficHistory, load_orders, verify_orders,
 };
 use reqwest::Method;
 use serde::Serialize;
 
 use super::Session;
+use super::job::show_job_progress;
 use crate::api_client::ApiClient;
 use crate::output::{Output, show_spinner, start_progress_bar, start_spinner};
 use crate::values::{format_size, parse_size};
 
 const DATABASE: &str = "shop";
 const RESTORED_BRANCH: &str = "before-the-mistake";
-const MISTAKE: &str = "DROP TABLE order_lines";
+const MISTAKE: &str = "DELETE FROM order_lines WHERE order_id % 10 = 0";
 const WARM_UP_DURATION: Duration = Duration::from_secs(3);
 /// Length of each period of traffic that is measured.
 const WINDOW_DURATION: Duration = Duration::from_secs(6);
@@ -47,6 +48,7 @@ struct DemoReport {
     size_bytes: u64,
     offered_write_rate: u32,
     restore: RestoreReport,
+    revert: RevertReport,
     swap: SwapReport,
 }
 
@@ -58,6 +60,13 @@ struct RestoreReport {
     seconds: f64,
     /// Null if reads did not reach full speed while they were measured.
     seconds_to_full_speed: Option<f64>,
+    verified_order_count: u64,
+}
+
+#[derive(Serialize)]
+struct RevertReport {
+    row_count: u64,
+    seconds: f64,
     verified_order_count: u64,
 }
 
@@ -101,11 +110,12 @@ impl DemoArguments {
 
         let demo = Demo::create_database(output, &cluster, self.build_traffic_config()).await?;
         demo.load_database(self.size).await?;
-        let restore = demo.restore_after_mistake().await?;
+        let (restore, revert) = demo.restore_after_mistake().await?;
         let swap = demo.swap_under_load().await?;
         let spinner = start_spinner("Destroying the cluster");
         drop((cleanup, spinner));
-        let report = DemoReport { size_bytes: self.size, offered_write_rate: demo.traffic.write_rate, restore, swap };
+        let report =
+            DemoReport { size_bytes: self.size, offered_write_rate: demo.traffic.write_rate, restore, revert, swap };
         output.print_result(&report, |_| {
             let seconds = start_time.elapsed().as_secs();
             format!("\nAll checks passed in {seconds} s. Start a cluster of your own with `branchline cluster up`.")
@@ -153,7 +163,7 @@ impl Demo {
         Ok(())
     }
 
-    async fn restore_after_mistake(&self) -> Result<RestoreReport> {
+    async fn restore_after_mistake(&self) -> Result<(RestoreReport, RevertReport)> {
         self.output.print_note("3. Traffic");
         let traffic = Traffic::start(&self.write_uri, &self.read_uri, &self.traffic).await?;
         watch_traffic(&traffic, WARM_UP_DURATION).await;
@@ -165,13 +175,14 @@ impl Demo {
         ));
 
         self.output.print_note("4. Mistake");
+        check_wrong_answer_count(traffic.get_counters(), 0)?;
         self.execute_statement(MISTAKE).await?;
-        self.print_detail(&format!("{MISTAKE} committed. Reads and writes now fail."));
+        self.print_detail(&format!("{MISTAKE} committed. Reads now miss orders, and writes go on."));
 
         self.output.print_note("5. Restore");
         self.print_detail(&format!("$ branchline history {DATABASE} --table order_lines"));
         let mistake = self.find_mistake().await?;
-        self.print_detail(&format!("Transaction {} dropped the table at {}.", mistake.xid, mistake.commit_time));
+        self.print_detail(&format!("Transaction {} deleted the rows at {}.", mistake.xid, mistake.commit_time));
         let target_time = mistake.commit_time - Duration::from_micros(1);
         self.print_detail(&format!("$ branchline restore {DATABASE} --at {target_time} --route reads"));
         let request = RestoreBranch {
@@ -187,8 +198,17 @@ impl Demo {
         let event = started_at..Timestamp::now();
         let seconds = event.end.get_duration_since(event.start).as_secs_f64();
         self.print_detail(&format!("The open connections read from the restored branch after {seconds:.2} s."));
-        let recovery = watch_traffic(&traffic, WINDOW_DURATION + FULL_SPEED_DURATION).await;
-        let history = stop_traffic(traffic).await?;
+        // Answers of the damaged branch can still be on their way.
+        watch_traffic(&traffic, WARM_UP_DURATION).await;
+        let damaged_read_count = traffic.get_counters().wrong_answer_count;
+        let recovery = watch_traffic(&traffic, WINDOW_DURATION + FULL_SPEED_DURATION - WARM_UP_DURATION).await;
+
+        self.output.print_note("6. Revert");
+        let (row_count, revert_seconds) = self.revert_mistake(mistake.xid).await?;
+        let history = traffic.stop().await;
+        check_wrong_answer_count(history.counters, damaged_read_count)?;
+
+        self.output.print_note("7. Verification");
         if history.summarize_reads(recovery).count == 0 {
             return Err(Error::internal("no read succeeded after the restore"));
         }
@@ -208,35 +228,57 @@ impl Demo {
             None => format!("Reads did not reach full speed within {WINDOW_DURATION:?} of the restore."),
         });
 
-        self.output.print_note("6. Verification");
         let verification =
             show_spinner("Verifying".to_owned(), verify_orders(&self.read_uri, &history, Some(target_time))).await?;
         let verified_order_count = verification.required_count;
         self.print_detail(&format!(
-            "The branch has all {verified_order_count} orders acknowledged by then, whole, and no later one."
+            "The restored branch has all {verified_order_count} orders acknowledged by then, whole, and no later one."
         ));
-        Ok(RestoreReport {
+        let route = SetEndpoint { branch: api::WRITES_BRANCH.to_owned(), ..Default::default() };
+        self.print_detail(&format!("$ branchline endpoint set {DATABASE} reads --branch {DATABASE}"));
+        let _: Endpoint =
+            self.client.send_body(Method::PUT, &["databases", DATABASE, "endpoints", "reads"], &route).await?;
+        let order_count =
+            show_spinner("Verifying".to_owned(), verify_orders(&self.read_uri, &history, None)).await?.required_count;
+        self.print_detail(&format!(
+            "Production has all {order_count} acknowledged orders, whole, also the later ones."
+        ));
+        let restore = RestoreReport {
             writes_before,
             reads_before,
             target_time,
             seconds,
             seconds_to_full_speed,
             verified_order_count,
-        })
+        };
+        Ok((restore, RevertReport { row_count, seconds: revert_seconds, verified_order_count: order_count }))
+    }
+
+    /// Returns the number of reverted rows, and the duration in seconds.
+    async fn revert_mistake(&self, xid: u64) -> Result<(u64, f64)> {
+        self.print_detail(&format!("$ branchline revert {DATABASE} --xid {xid} --apply"));
+        let request = RevertTransactions { xids: vec![xid], apply: true, ..Default::default() };
+        let path = ["databases", DATABASE, "branches", api::WRITES_BRANCH, "revert"];
+        let start_time = Instant::now();
+        let reversal: Reversal =
+            show_job_progress(&self.client, DATABASE, self.client.send_body(Method::POST, &path, &request)).await?;
+        let seconds = start_time.elapsed().as_secs_f64();
+        if !reversal.report.applied {
+            return Err(Error::internal(format!("the reversal has conflicts: {:?}", reversal.report.tables)));
+        }
+        let row_count = reversal.report.tables.iter().map(|table| table.clean_rows).sum();
+        self.print_detail(&format!("Put {row_count} rows back into production in {seconds:.2} s, beside its writes."));
+        Ok((row_count, seconds))
     }
 
     async fn swap_under_load(&self) -> Result<SwapReport> {
-        self.output.print_note("7. Swap");
-        self.print_detail(&format!("$ branchline endpoint set {DATABASE} writes --branch {RESTORED_BRANCH}"));
-        let route = SetEndpoint { branch: RESTORED_BRANCH.to_owned(), ..Default::default() };
-        let _: Endpoint =
-            self.client.send_body(Method::PUT, &["databases", DATABASE, "endpoints", "writes"], &route).await?;
+        self.output.print_note("8. Swap");
         let traffic = Traffic::start(&self.write_uri, &self.read_uri, &self.traffic).await?;
         watch_traffic(&traffic, WARM_UP_DURATION).await;
         let control = watch_traffic(&traffic, WINDOW_DURATION).await;
 
-        self.print_detail(&format!("$ branchline swap {DATABASE}/{RESTORED_BRANCH}"));
-        let path = ["databases", DATABASE, "branches", RESTORED_BRANCH, "swap"];
+        self.print_detail(&format!("$ branchline swap {DATABASE}"));
+        let path = ["databases", DATABASE, "branches", api::WRITES_BRANCH, "swap"];
         let request = SwapCompute::default();
         let _: Branch =
             show_spinner("Swapping".to_owned(), self.client.send_body(Method::POST, &path, &request)).await?;
@@ -267,7 +309,7 @@ impl Demo {
         let mut history: api::History =
             self.client.send_request(Method::GET, &path, |request| request.query(&query)).await?;
         let mistake =
-            history.transactions.pop().filter(|entry| entry.changes.iter().any(|change| change.action == "DROP TABLE"));
+            history.transactions.pop().filter(|entry| entry.changes.iter().any(|change| change.action == "DELETE"));
         mistake.ok_or_else(|| Error::internal(format!("the history does not end with {MISTAKE}")))
     }
 
@@ -301,6 +343,13 @@ async fn watch_traffic(traffic: &Traffic, duration: Duration) -> std::ops::Range
 async fn stop_traffic(traffic: Traffic) -> Result<TrafficHistory> {
     let history = traffic.stop().await;
     history.check_answers().map(|()| history)
+}
+
+fn check_wrong_answer_count(Counters { wrong_answer_count, .. }: Counters, expected_count: u64) -> Result<()> {
+    if wrong_answer_count != expected_count {
+        return Err(Error::corruption(format!("wrong_answer_count={wrong_answer_count}, expected {expected_count}")));
+    }
+    Ok(())
 }
 
 fn format_writes(writes: &Summary) -> String {

@@ -40,7 +40,7 @@ pub struct Session {
 
 #[derive(clap::Subcommand)]
 pub enum Command {
-    /// Run load, traffic, a mistake, a restore and a swap on a temporary cluster, and verify the result
+    /// Run load, traffic, a mistake, a restore, a reversal and a swap on a temporary cluster, and verify the result
     Demo(demo::DemoArguments),
     /// Start, stop and inspect a cluster on this machine
     #[command(subcommand)]
