@@ -1,18 +1,17 @@
 """The repairs of docs/incident-runbook.md, run as they are written."""
 
-import csv
 import os
 import random
 import re
 import subprocess
 from pathlib import Path
 
-from reproductions.harness import assert_equal, define_case, require_condition, run_statement
+from reproductions.harness import REFUSED_EXIT_CODE, assert_equal, define_case, require_condition
 from reproductions.support.databases import FAST_STORAGE_FLAGS
+from reproductions.support.reversals import commit_mistake, read_json_lines, run_reversal
 from reproductions.support.shop import CREATE_ORDERS, Shop
 
 RUNBOOK_PATH = Path(__file__).parents[2] / "docs" / "incident-runbook.md"
-GET_XID = "SELECT pg_current_xact_id()::text::bigint"
 
 
 def read_commands(heading):
@@ -20,42 +19,38 @@ def read_commands(heading):
     return "".join(block.removeprefix("sh\n") for block in section.split("```") if block.startswith("sh\n"))
 
 
-def run_repair(shop, heading, xid, tables):
-    """Run the section's commands. Return their output, and each reason in unrepaired.csv by table and key."""
+def run_repair(shop, heading, xid):
+    """Run the section's commands. Return their output, and each reason in conflicts.jsonl by table and key."""
     shop.cluster.require_command("branch", "create", f"shop/before-{xid}", "--before-xid", xid)
-    script = read_commands("Define `repair_rows`") + read_commands(heading)
+    script = read_commands(heading)
     directory = shop.cluster.directory / f"repair-{xid}"
     directory.mkdir()
     (directory / "branchline").symlink_to(Path(os.environ["BRANCHLINE_BINARY"]).resolve())
-    variables = {"XID": str(xid), "TABLES": tables, "PATH": f"{directory}:{os.environ['PATH']}"}
+    variables = {"XID": str(xid), "PATH": f"{directory}:{os.environ['PATH']}"}
     environment = shop.cluster.environment | variables
     result = subprocess.run(
         ["sh", "-ec", script], cwd=directory, env=environment, capture_output=True, text=True, check=False
     )
     require_condition(result.returncode == 0, f"exit_code={result.returncode} stderr={result.stderr[-500:]}")
-    rows = csv.reader((directory / "unrepaired.csv").read_text().splitlines())
-    return result.stdout, {table + key: reason for table, key, reason, *_ in rows}
+    rows = read_json_lines(directory / "conflicts.jsonl")
+    return result.stdout, {format_row_name(row): row["reason"] for row in rows}
 
 
-def repair_transaction(shop, xid, tables="orders"):
-    return run_repair(shop, "After a bad update or delete", xid, tables)[1]
+def format_row_name(row):
+    values = (row["key"] or row["before"]).values()
+    return f"{row['table'].removeprefix('public.')}({','.join(values)})"
+
+
+def repair_transaction(shop, xid):
+    return run_repair(shop, "After a bad update or delete", xid)[1]
 
 
 def repair_batches(shop, action):
     """Return the reasons of the unrepaired rows, and the final list as the XID or None by order ID."""
     xid = shop.find_oldest_xid("orders", action)
-    output, reasons = run_repair(shop, "After a run of batches", xid, "orders")
+    output, reasons = run_repair(shop, "After a run of batches", xid)
     rows = re.findall(r"^ +(\d+) \| +(\d*) \|", output, re.MULTILINE)
     return reasons, {int(order_id): int(xid) if xid else None for order_id, xid in rows}
-
-
-def commit_mistake(context, shop, statement, concurrent_statement="SELECT"):
-    """Return the XID of statement. Another connection commits concurrent_statement just before its commit."""
-    connection = context.open_connection(shop.writes_uri)
-    with connection.transaction():
-        connection.execute(statement)
-        shop.run_writes(concurrent_statement)
-        return run_statement(connection, GET_XID)[0][0]
 
 
 @define_case(timeout_seconds=150)
@@ -128,18 +123,22 @@ def check_ending_a_repairs_cascades_without_triggers(context):
         SELECT orders::text FROM orders WHERE id <= {max_id}
         UNION ALL SELECT items::text FROM "Order items" items WHERE order_id <= {max_id}
         UNION ALL SELECT invoices::text FROM invoices WHERE id <= {max_id}
+        UNION ALL SELECT notes::text FROM notes
         UNION ALL SELECT (oid, tgenabled)::text FROM pg_trigger ORDER BY 1"""
-    expected_state, expected_keys = shop.run_writes(state_query), {"notes"}
+    expected_state, expected_keys = shop.run_writes(state_query), set()
     xid = commit_mistake(context, shop, "DELETE FROM orders")
     if context.should_inject_fault:
         shop.run_writes("DELETE FROM customers WHERE id = 3", "INSERT INTO orders (code) VALUES (4)")
         for order_id in 3, 4:
-            expected_keys |= {f"orders({order_id})", f'"Order items"({order_id},1)', f"all_invoices({order_id})"}
-    event_count = shop.run_writes("SELECT count(*) FROM outbox")
-    reasons = repair_transaction(shop, xid, 'orders,"Order items",public.invoices,notes')
+            expected_keys |= {f"orders({order_id})", f'"Order items"(1,{order_id})', f"invoices({order_id})"}
+    refusal, _ = run_reversal(shop, [xid], "--apply", "--skip-conflicts")
+    assert_equal(f"exit code of {refusal} beside an ENABLE ALWAYS trigger", refusal.exit_code, REFUSED_EXIT_CODE)
+    shop.run_writes(re.search("run (ALTER TABLE .*) for the reversal", refusal.error["message"])[1])
+    reasons = repair_transaction(shop, xid)
+    shop.run_writes("ALTER TABLE orders ENABLE ALWAYS TRIGGER add_event")
     assert_equal(f"keys of {reasons=}", set(reasons), expected_keys)
     assert_equal("rows and trigger states", shop.run_writes(state_query), expected_state)
-    assert_equal("event count", shop.run_writes("SELECT count(*) FROM outbox"), event_count)
+    assert_equal("later events", shop.run_writes("SELECT count(*) FROM outbox"), [(int(context.should_inject_fault),)])
     orphan_query = """SELECT order_id FROM "Order items" UNION SELECT order_id FROM invoices WHERE has_order
         EXCEPT SELECT orders.id FROM orders JOIN customers ON customers.id = customer_id"""
     assert_equal("absent orders that rows refer to", shop.run_writes(orphan_query), [])

@@ -29,7 +29,7 @@ fn read_commands(heading: &str) -> String {
 
 /// Returns the output of the section's commands.
 async fn run_section(cluster: &TestCluster, heading: &str, xid: &str) -> String {
-    let script = format!("TABLES=orders\n{}{}", read_commands("Define `repair_rows`"), read_commands(heading));
+    let script = read_commands(heading);
     let program_directory = Path::new(PROGRAM).parent().unwrap().display();
     let path = format!("{program_directory}:{}:/usr/bin", install_postgres().unwrap().get_program_path("").display());
     let mut command = Command::new("/bin/sh");
