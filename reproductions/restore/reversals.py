@@ -72,6 +72,9 @@ def check_reversal_acts_once_and_can_be_reverted(context):
         assert_equal("counts", sum_rows(result, "clean", "already_reverted"), expected_counts)
         assert_equal("rows after the reversal", shop.run_writes(query), correct_rows)
         reversal_xids.append(result.value["xid"])
+    [entry] = [entry for entry in shop.list_history() if entry["xid"] > xid]
+    tables = {change["table"] for change in entry["changes"] if change["action"] == "REVERT"}
+    assert_equal("history", ([entry["xid"], None], tables), (reversal_xids, {"public.orders", "public.notes"}))
     assert_equal("second reversal", sum_rows(run_reversal(shop, reversal_xids[:1], "--apply")[0], "clean"), [1005])
     assert_equal("rows after the second reversal", shop.run_writes(query), damaged_rows)
     assert_equal("first reversal again", sum_rows(run_reversal(shop, [xid])[0], "conflict"), [1005])
@@ -186,6 +189,24 @@ def check_counters_stay_exact_beside_increments(context):
     assert_equal("failures", clients.failures, [])
     expected_rows = [(50_000 + len(clients.completion_times), 10, 2)]
     assert_equal("totals", shop.run_writes("SELECT sum(total), min(total), min(version) FROM orders"), expected_rows)
+
+
+@define_case(timeout_seconds=180)
+def check_reversal_writes_only_to_branch_that_contains_the_mistake(context):
+    """Writes moves to a state between two mistakes. Trigger: the second is reverted first. Control: only the first is."""
+    shop = create_shop(context, 3)
+    xid = commit_mistake(context, shop, "UPDATE orders SET total = 0 WHERE id = 1")
+    shop.cluster.require_command("branch", "create", "shop/next")
+    shop.run_writes(*["SELECT pg_current_xact_id()"] * 200)
+    abandoned_xid = commit_mistake(context, shop, "DELETE FROM orders WHERE id = 2")
+    shop.cluster.require_command("endpoint", "set", "shop", "writes", "--branch=next")
+    if context.should_inject_fault:
+        assert_refusal(shop, abandoned_xid, "does not contain")
+        assert_equal("diff", sum_rows(shop.cluster.run_command("diff", "shop", "--xid", abandoned_xid), "deleted"), [1])
+        result = shop.cluster.run_command("revert", "shop/main", "--xid", abandoned_xid, "--apply")
+        assert_equal(f"exit code of {result} on the read-only branch", result.exit_code, REFUSED_EXIT_CODE)
+    result, _ = run_reversal(shop, [xid], "--apply")
+    assert_equal(f"totals after {result}", shop.run_writes(COUNT_TOTALS), [(10, 3)])
 
 
 def verify_interrupted_reversal(context, interrupt_job):

@@ -13,10 +13,12 @@ use std::mem::ManuallyDrop;
 use std::ptr;
 use std::sync::{Mutex, MutexGuard};
 
+use branchline_compute_shared::REVERTED_TABLES_SETTING;
 use branchline_page_protocol::{encode_batch_summary, encode_transaction_summary};
 use branchline_types::{TableChange, TransactionSummary};
 
 pub use self::custom_plans::record_query;
+use crate::agent_slots::is_agent_session;
 use crate::inheritance::iterate_ancestors;
 use crate::postgres::{borrow_text, get_setting, has_transaction_id, iterate_written_tables, read_global, sys};
 
@@ -128,6 +130,10 @@ pub unsafe fn record_statement(statement: *mut sys::Node, context: sys::ProcessU
         let command =
             str::from_utf8(borrow_text(sys::GetCommandTagName(sys::CreateCommandTag(statement)))).unwrap_or("");
         lock_collector().has_statement_entry = false;
+        // A job's temporary functions are no change of the user's.
+        if command.ends_with(" FUNCTION") && is_agent_session() {
+            return;
+        }
         // For these, PostgreSQL answers for the inner statement, which it may have to analyze.
         if !matches!(command, "EXECUTE" | "EXPLAIN" | "PREPARE")
             && sys::GetCommandLogLevel(statement) == sys::LOGSTMT_DDL
@@ -434,6 +440,11 @@ fn record_row_counts(tables: &[TableCounts]) {
 }
 
 fn log_summary() {
+    if is_agent_session() {
+        for table in get_setting(REVERTED_TABLES_SETTING).lines() {
+            lock_collector().add_change("REVERT", Some(table.to_owned()), None);
+        }
+    }
     let has_ddl = !lock_collector().changes.is_empty();
     let tables = sum_row_counts();
     let size = classify_row_counts(&tables);
@@ -443,7 +454,7 @@ fn log_summary() {
     drop(ManuallyDrop::into_inner(tables));
     let encode_summary = match size {
         ChangeSize::Ordinary if !has_ddl => {
-            if crate::agent_slots::is_agent_session() {
+            if is_agent_session() {
                 log_record(encode_batch_summary(&TransactionSummary::default()));
             }
             return;
