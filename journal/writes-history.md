@@ -42,7 +42,7 @@ transaction, so the read of an earlier branch has a timeout, after which the ref
 
 At first only commits made an XID ambiguous, so one that the current branch had rolled back selected an earlier branch's commit.
 Refusing each XID that the current branch has not committed would reject every unambiguous XID of an earlier branch. Such a commit is
-now refused if another branch's XID counter has passed it. A running transaction may have written no WAL, so the current server
+now refused if another branch's XID counter has passed it after their fork. A running transaction may have written no WAL, so the current server
 writes a time barrier first. If it cannot, the XID counts as assigned.
 
 ## Data of earlier releases

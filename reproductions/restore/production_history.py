@@ -279,3 +279,16 @@ def check_xid_that_current_branch_still_runs_selects_no_earlier_commit(context):
         assert_candidates(cluster.run_command("restore", "shop", "--before-xid", xid), "main", "first")
     else:
         assert_equal("parent", cluster.require_command("restore", "shop", "--before-xid", last_xid)["parent"], "main")
+
+
+@define_case(timeout_seconds=120)
+def check_xid_that_was_running_at_the_fork_stays_unambiguous(context):
+    """Trigger: a restore moves writes to a state in which the XID was already assigned. Control: it moves reads."""
+    database = Database(context, CREATE_ORDERS, cluster_flags=FAST_STORAGE_FLAGS)
+    cluster, connection = database.cluster, context.open_connection(database.writes_uri)
+    with connection.transaction():
+        [(xid,)] = run_statement(connection, "INSERT INTO orders DEFAULT VALUES RETURNING pg_current_xact_id()::text")
+        run_query(database.writes_uri, INSERT_ORDERS)
+    route = "--route=writes" if context.should_inject_fault else "--route=reads"
+    for _ in range(2):
+        assert_equal("parent", cluster.require_command("restore", "shop", "--before-xid", xid, route)["parent"], "main")

@@ -18,7 +18,7 @@ use crate::api::{Target, WRITES_BRANCH};
 use crate::controller::Controller;
 use crate::names::{find_endpoint, wait_for_settled_writes};
 use crate::writes_history::WritesHistory;
-use crate::{computes, first_shard, names, targets};
+use crate::{computes, first_shard, history, names, targets};
 
 pub const MAX_CONCURRENT_BRANCHES: usize = 16;
 /// An earlier branch of `writes` can stay unreadable for the whole retention, if it was deleted with a damaged log.
@@ -209,9 +209,12 @@ impl<'a> Production<'a> {
         }
         let committing_ids: HashSet<_> = commits.iter().map(|(branch, _)| branch.id).collect();
         let mut other_uses = Vec::new();
-        if !commits.is_empty() && !committing_ids.contains(&self.history.get_current_branch()) {
+        if let Some((origin, end)) = commits.first()
+            && !committing_ids.contains(&self.history.get_current_branch())
+        {
             for branch in branches.iter().filter(|branch| !committing_ids.contains(&branch.id)) {
-                if self.read_candidate(branch, Box::pin(self.may_have_assigned_xid(branch, xid))).await?? {
+                let shared_end = history::find_shared_end(origin, end.lsn, branch)?;
+                if self.read_candidate(branch, Box::pin(self.may_have_reused_xid(branch, xid, shared_end))).await?? {
                     other_uses
                         .push(format!("{}: no commit; it can be running or rolled back", self.describe_branch(branch)));
                 }
@@ -236,8 +239,15 @@ impl<'a> Production<'a> {
         }
     }
 
-    async fn may_have_assigned_xid(&self, branch: &BranchRecord, xid: u64) -> Result<bool> {
+    /// An XID that was assigned before `shared_end`, a log and an LSN, means the same transaction on both branches.
+    async fn may_have_reused_xid(&self, branch: &BranchRecord, xid: u64, shared_end: (BranchId, Lsn)) -> Result<bool> {
         let controller = self.controller;
+        let is_assigned_at = |(branch, lsn)| async move {
+            Ok(xid < first_shard::call_first_shard(controller, self.database.id, &GetNextXid { branch, lsn }).await?)
+        };
+        if is_assigned_at(shared_end).await? {
+            return Ok(false);
+        }
         if branch.id == self.history.get_current_branch() {
             // The log can lack a running transaction's XID until a barrier records a greater one.
             let barrier = WriteTimeBarrier { branch: branch.id, time: controller.clock.get_time() };
@@ -246,8 +256,7 @@ impl<'a> Production<'a> {
             }
         }
         let lsn = controller.log.get_head_without_restart(branch.id).await?.lsn;
-        let call = GetNextXid { branch: branch.find_log(lsn), lsn };
-        Ok(xid < first_shard::call_first_shard(controller, self.database.id, &call).await?)
+        is_assigned_at((branch.find_log(lsn), lsn)).await
     }
 
     /// Returns the current branch, unless an earlier one has other WAL at `lsn`. The current branch is a candidate even

@@ -135,7 +135,9 @@ async fn check_moved_database(cluster: &TestCluster, read_expected: impl Fn(&str
     assert!(message.contains("moved/main") && message.contains("moved/restored"), "{message}");
     let xid = read_expected("moved-abandoned-xid");
     cluster.expect_failure(3, &["restore", "moved/restored", "--before-xid", &xid]).await;
-    cluster.run_json(&["branch", "create", "moved/before", "--before-xid", &xid]).await;
+    let message = cluster.expect_failure(3, &["restore", "moved", "--before-xid", &xid]).await;
+    assert!(message.contains("moved/main") && message.contains("moved/restored"), "{message}");
+    cluster.run_json(&["branch", "create", "moved/before", "--from=moved/main", "--before-xid", &xid]).await;
     assert_eq!(cluster.run_sql("moved/before", query).await, read_expected("moved-shared"));
 }
 
