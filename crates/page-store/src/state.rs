@@ -13,7 +13,7 @@ use tokio_util::task::TaskTracker;
 use crate::format::manifest::Manifest;
 use crate::maintenance::{self, ObjectLedger, RebuildScope};
 use crate::memory_layer::MemoryLayer;
-use crate::read::SummarySlot;
+use crate::read::{Scans, SummarySlot};
 use crate::run_set::RunSet;
 use crate::shard::ShardContext;
 use crate::storage::Storage;
@@ -24,6 +24,7 @@ pub(crate) struct BranchState {
     pub shard: Arc<ShardContext>,
     pub id: BranchId,
     pub summary_slot: SummarySlot,
+    pub scans: Scans,
     pub parent: Option<Arc<BranchState>>,
     /// The fork point, or zero for a root branch. The branch's own changes are after it.
     pub start_lsn: Lsn,
@@ -101,6 +102,7 @@ impl BranchState {
             cancellation: parent.as_ref().map_or(&shard.cancellation, |parent| &parent.cancellation).child_token(),
             rebuild_scope: None,
             summary_slot: SummarySlot::default(),
+            scans: Scans::default(),
             shard,
             id,
             parent,

@@ -210,7 +210,7 @@ impl<'a> Attempt<'a> {
         let Some(location) = index.locate_key(self.key, lsn) else { return stop_if(deletion_lsn.is_some()) };
         if self.progress != Progress::MissingIndex {
             let extent = run.get_extent(directory, partition, location.block_range);
-            match self.fetches.blocks.find_section(storage, extent) {
+            match self.fetches.find_block(storage, extent) {
                 Some(block) => {
                     self.visited_block_count += 1;
                     return self.visit_history(run.branch, block.get_history(location.entry_index), deletion_lsn, lsn);

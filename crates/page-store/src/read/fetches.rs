@@ -90,7 +90,9 @@ pub(super) struct Fetches {
     indexes: SectionSet<Index>,
     /// The copy of each missing index.
     index_copies: Option<HashMap<SectionAddress, Option<Extent>>>,
-    pub blocks: SectionSet<Block>,
+    blocks: SectionSet<Block>,
+    /// Every block counts as missing, so the attempts list them all and decode none.
+    is_readahead: bool,
 }
 
 fn insert_run(runs: &mut Vec<Arc<Run>>, run: &Arc<Run>) {
@@ -108,8 +110,30 @@ impl Fetches {
             unloaded_runs: Vec::new(),
             indexes: SectionSet::new(true),
             index_copies: None,
+            is_readahead: false,
             blocks,
         }
+    }
+
+    pub fn for_readahead() -> Self {
+        Self { is_readahead: true, ..Self::new(ReadClass::Scan) }
+    }
+
+    #[inline]
+    pub fn find_block(&mut self, storage: &Storage, extent: Extent) -> Option<Arc<Block>> {
+        if self.is_readahead {
+            self.blocks.missing.push(extent);
+            return None;
+        }
+        self.blocks.find_section(storage, extent)
+    }
+
+    pub fn take_missing_blocks(&mut self) -> Vec<Extent> {
+        std::mem::take(&mut self.blocks.missing)
+    }
+
+    pub fn has_missing_index(&self) -> bool {
+        !self.unloaded_runs.is_empty() || !self.indexes.missing.is_empty()
     }
 
     pub fn hold_run(&mut self, run: &Arc<Run>) {

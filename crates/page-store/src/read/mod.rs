@@ -4,6 +4,7 @@
 mod ancestor_summary;
 mod attempt;
 mod fetches;
+mod readahead;
 mod value_cache;
 
 use std::sync::Arc;
@@ -13,6 +14,7 @@ use branchline_types::{Key, Lsn, Result};
 pub(crate) use self::ancestor_summary::SummarySlot;
 use self::attempt::Attempt;
 use self::fetches::Fetches;
+pub(crate) use self::readahead::Scans;
 pub(crate) use self::value_cache::{CachedValue, ValueKey};
 use crate::state::BranchState;
 use crate::{Branch, CachedRead, Value};
@@ -58,6 +60,7 @@ impl BranchState {
         let mut values = vec![None; keys.len()];
         let mut pending: Vec<_> = (0..keys.len()).collect();
         let mut fetches = Fetches::new(class);
+        let mut last_scanned_key = keys.last().filter(|_| class == ReadClass::Scan);
         loop {
             for key_index in std::mem::take(&mut pending) {
                 let mut bytes = Vec::new();
@@ -66,6 +69,9 @@ impl BranchState {
                     CachedRead::Absent => {}
                     CachedRead::NotCached => pending.push(key_index),
                 }
+            }
+            if let Some(key) = last_scanned_key.take() {
+                self.advance_scan(*key, keys.len(), lsn, !pending.is_empty());
             }
             if pending.is_empty() {
                 return Ok(values);
@@ -79,11 +85,22 @@ impl BranchState {
 pub struct CachedReader<'a> {
     branch: &'a Arc<BranchState>,
     fetches: Fetches,
+    last_read: Option<(Key, Lsn)>,
+    read_count: usize,
+}
+
+impl Drop for CachedReader<'_> {
+    fn drop(&mut self) {
+        if let Some((key, lsn)) = self.last_read.filter(|_| self.fetches.class == ReadClass::Scan) {
+            self.branch.advance_scan(key, self.read_count, lsn, false);
+        }
+    }
 }
 
 impl CachedReader<'_> {
     /// `value` is empty if the key is absent.
     pub fn read_value(&mut self, key: &Key, lsn: Lsn, value: &mut Vec<u8>) -> Result<CachedRead> {
+        (self.last_read, self.read_count) = (Some((*key, lsn)), self.read_count + 1);
         Attempt::new(self.branch, key, &mut self.fetches, value).read_value(lsn, Access::Client)
     }
 }
@@ -92,7 +109,7 @@ impl CachedReader<'_> {
 /// and with `Corruption` if a layer that it needs is damaged or missing.
 impl Branch {
     pub fn create_cached_reader(&self, class: ReadClass) -> CachedReader<'_> {
-        CachedReader { branch: &self.state, fetches: Fetches::new(class) }
+        CachedReader { branch: &self.state, fetches: Fetches::new(class), last_read: None, read_count: 0 }
     }
 
     /// Does not yield if everything is cached.

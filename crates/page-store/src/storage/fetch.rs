@@ -60,7 +60,10 @@ impl Storage {
         class: ReadClass,
     ) -> Vec<Result<Arc<T>>> {
         let reads = if class == ReadClass::Background { &self.background_reads } else { &self.urgent_reads };
-        let requests = self.start_requests(reads, extents);
+        let requests = match class {
+            ReadClass::Scan => self.join_readahead(extents),
+            _ => self.start_requests(reads, extents),
+        };
         let mut sections = Vec::with_capacity(extents.len());
         for extent in extents {
             let receive_section = async {
@@ -90,6 +93,27 @@ impl Storage {
             sections.push(section);
         }
         Ok(sections)
+    }
+
+    /// Copies the extents to the disk cache, without waiting.
+    pub fn start_readahead(self: &Arc<Self>, mut extents: Vec<Extent>) {
+        extents.retain(|extent| !self.is_extent_on_disk(extent) && !self.spool.has_object(extent.object.id));
+        self.start_requests(&self.readahead_reads, &extents);
+    }
+
+    /// Like `start_requests` for urgent reads, but it shares the requests of the readahead.
+    fn join_readahead(self: &Arc<Self>, extents: &[Extent]) -> HashMap<ChunkKey, Request> {
+        let (mut requests, mut other_extents) = (HashMap::default(), Vec::new());
+        for extent in extents {
+            let pending_requests = self.readahead_reads.requests.lock();
+            let chunks = get_chunk_indexes(&extent.range).map(|index| (extent.object.id, index));
+            match chunks.map(|chunk| Some((chunk, pending_requests.get(&chunk)?.clone()))).collect::<Option<Vec<_>>>() {
+                Some(shared_requests) => requests.extend(shared_requests),
+                None => other_extents.push(extent.clone()),
+            }
+        }
+        requests.extend(self.start_requests(&self.urgent_reads, &other_extents));
+        requests
     }
 
     /// Returns the request that covers each chunk of the extents.

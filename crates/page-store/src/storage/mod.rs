@@ -76,6 +76,7 @@ pub(crate) struct Storage {
     pub object_directory: Option<PathBuf>,
     urgent_reads: Arc<ChunkReads>,
     background_reads: Arc<ChunkReads>,
+    readahead_reads: Arc<ChunkReads>,
     pub runtime: Handle,
     pub metrics: Metrics,
 }
@@ -98,6 +99,7 @@ impl Storage {
             object_directory: None,
             urgent_reads: ChunkReads::new(MAX_URGENT_CHUNKS),
             background_reads: ChunkReads::new(MAX_BACKGROUND_CHUNKS),
+            readahead_reads: ChunkReads::new(MAX_URGENT_CHUNKS),
             runtime: Handle::current(),
             metrics: Metrics::default(),
         })

@@ -71,10 +71,13 @@ impl Spool {
         Some(object)
     }
 
+    pub fn has_object(&self, object_id: u128) -> bool {
+        self.object_ids.read().contains(&object_id)
+    }
+
     /// The caller verifies the result.
     pub fn read_range(&self, object_id: u128, range: &Range<u32>) -> Option<Vec<u8>> {
-        let is_spooled = self.object_ids.read().contains(&object_id);
-        is_spooled.then(|| read_file_range(&self.get_path(object_id), range))?
+        self.has_object(object_id).then(|| read_file_range(&self.get_path(object_id), range))?
     }
 }
 

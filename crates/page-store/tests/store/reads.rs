@@ -110,6 +110,25 @@ async fn cold_reads_take_one_round_after_a_preload_that_has_room_only_for_the_in
 }
 
 #[tokio::test]
+async fn a_cold_scan_is_read_ahead_in_proportion_to_its_length_and_without_superseded_versions() {
+    let (cluster, config) = (Cluster::default(), Config::default());
+    let (_node, root) = cluster.start_root(&config).await;
+    flush_blocks(&root, 0..1000, Image, PAGE_SIZE).await;
+    flush_blocks(&root, 0..1000, Image, PAGE_SIZE).await;
+    let lsn = flush_blocks(&root, 0..1000, Delta, 100).await;
+    let expected = read_blocks(&root, 0..500, lsn).await.unwrap();
+
+    let (node, _root) = cluster.start_root(&config).await;
+    let child = node.shard.open_branch(BranchId::new(DATABASE, 1), &[build_fork_point(ROOT, lsn)]).await.unwrap();
+    let keys = Vec::from_iter((0..100).map(|block| build_key(1, block)));
+    assert_eq!(child.read_values(&keys, lsn, ReadClass::Scan).await.unwrap(), expected[..100]);
+    wait_until("the next pages are cached", async || (0..500).all(|block| is_block_cached(&child, block, lsn))).await;
+    assert_eq!(read_blocks(&child, 0..500, lsn).await.unwrap(), expected);
+    let read_bytes = node.store.get_metrics().object_read_bytes.get();
+    assert!(read_bytes < 650 * PAGE_SIZE as u64, "read_bytes={read_bytes}");
+}
+
+#[tokio::test]
 async fn bulk_reads_decode_each_block_once_and_leave_the_memory_caches_alone() {
     let (node, root) = Cluster::default().start_root(&Config::default()).await;
     flush_blocks(&root, 0..100, Image, PAGE_SIZE).await;
