@@ -666,3 +666,31 @@ def check_first_state_is_restored_from_earlier_object_versions(context):
             bucket.corrupt_object(key)
     cluster.start_node("page-server-1")
     assert_equal("checksum of pg_description", wait_for_checksum(uri, "pg_description", 60), expected)
+
+
+@define_case(timeout_seconds=200)
+def check_merged_layer_of_a_copied_database_is_rebuilt(context):
+    """Trigger: a layer of a database's file copy is lost after a merge, so its rebuild reads the template's pages too.
+
+    Control: the layer is intact.
+    """
+    cluster = context.start_cluster("--page-servers", 1, *FAST_STORAGE_FLAGS, settings={"page_server.disk_cache_mb": 0})
+    uri, bucket = cluster.create_database("shop", "--shards", 1), Bucket(cluster)
+    run_query(uri, "CREATE EXTENSION pg_buffercache", CREATE_TABLE.format(15000), "CREATE TABLE items (id int)")
+    expected = run_query(uri, CHECKSUM_QUERY.format("orders"))
+    cluster.require_command("gc", "shop")
+    earlier_layers = bucket.list_layers()
+    run_query(uri, "CREATE DATABASE clone TEMPLATE postgres STRATEGY file_copy")
+    copied_keys = bucket.list_layers().keys() - earlier_layers.keys()
+    for _ in range(8):  # Eight runs start a merge, which keeps the layers that have only pages of the copy.
+        run_query(uri, "INSERT INTO items VALUES (1)")
+        cluster.require_command("gc", "shop")
+    require_condition(wait_until(lambda: len(list_run_directories(bucket)) < 8, 60), "no merge has ended")
+    lost_layers = {key: size for key, size in bucket.list_layers().items() if key in copied_keys}
+    require_condition(lost_layers, "the merge kept no layer of the copy")
+    cluster.kill_node("page-server-1")
+    for key in lost_layers if context.should_inject_fault else []:
+        bucket.send_request("DELETE", key)
+    cluster.start_node("page-server-1")
+    clone_uri = urllib.parse.urlsplit(uri)._replace(path="/clone").geturl()
+    assert_equal("checksum of the copy", wait_for_checksum(clone_uri, "orders", 60), expected)

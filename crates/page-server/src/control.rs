@@ -44,6 +44,7 @@ pub fn build_routes(attachments: Arc<Attachments>) -> Router {
         .add_handler(|attachments, FlushDatabase { database }| flush_database(attachments, database))
         .add_handler(|attachments, CleanUpDatabase { database }| clean_up_database(attachments, database))
         .add_handler(list_manifest_versions)
+        .add_handler(crate::repair::restore_cached_layers)
         .into_routes(&cluster_secret)
 }
 

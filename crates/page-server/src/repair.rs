@@ -8,14 +8,18 @@ use std::collections::hash_map::Entry;
 use std::sync::Arc;
 use std::time::Duration;
 
+use branchline_metadata::placement::list_page_servers;
 use branchline_metadata::records::{ArchiveRecord, LogRecord, RepairRecord};
-use branchline_page_store::{Branch, Damage};
+use branchline_page_store::{Branch, Damage, DamagedObjects};
 use branchline_postgres_format::SegmentSize;
+use branchline_rpc::define_call;
 use branchline_types::{BranchId, Error, ErrorKind, Key, Lsn, Result, ResultExt};
+use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
 
+use crate::attachment::Attachments;
 use crate::ingest::Ingester;
 use crate::keys::is_page_key;
 use crate::shard::{AttachedShard, ShardRole};
@@ -24,6 +28,16 @@ use crate::shard::{AttachedShard, ShardRole};
 const IDLE_TIMEOUT: Duration = Duration::from_secs(600);
 const RETRY_DELAY: Duration = Duration::from_secs(1);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(10);
+const SECONDARY_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// Uploads another server's damaged layers from this server's disk cache. The reply is true if it had all of them.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct RestoreCachedLayers(DamagedObjects);
+define_call!(RestoreCachedLayers => bool);
+
+pub async fn restore_cached_layers(attachments: Arc<Attachments>, call: RestoreCachedLayers) -> Result<bool> {
+    attachments.node.store.restore_cached_layers(call.0).await
+}
 
 impl AttachedShard {
     /// Call it with every error that an operation on `branch` returns. It never waits.
@@ -135,8 +149,19 @@ impl AttachedShard {
         result
     }
 
+    /// Returns `None` if the shard has no secondary that answers, which must not prevent a rebuild.
+    async fn restore_from_secondary(&self, damage: &Damage) -> Option<bool> {
+        let (node, nodes) = (&self.node, self.node.log.get_nodes());
+        let (map, page_servers) = (node.shard_maps.get_record(&self.registry.database)?, list_page_servers(nodes));
+        let mut secondaries = map.list_secondaries(&node.context.name, &page_servers).into_iter();
+        let (_, name) = secondaries.find(|(index, _)| map.shards[*index].id == self.get_record().id)?;
+        let (secondary, call) = (nodes.get_record(name)?, RestoreCachedLayers(damage.describe_objects()));
+        let result = node.context.rpc.send_call(&secondary.control_address, &call, SECONDARY_TIMEOUT).await;
+        result.inspect_err(|error| tracing::info!(secondary = %name, %error, "no layer was restored")).ok()
+    }
+
     async fn repair_run(&self, branch: &Branch, damage: &Damage) -> Result<()> {
-        if branch.restore_from_copies(damage).await? {
+        if branch.restore_from_copies(damage).await? || self.restore_from_secondary(damage).await == Some(true) {
             return Ok(());
         }
         let (id, start_lsn) = (branch.get_id(), damage.get_start_lsn());

@@ -3,11 +3,11 @@
 use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 
-use branchline_types::{BranchId, Error, Result};
-use futures::{StreamExt, TryStreamExt, stream};
+use branchline_types::{BranchId, Error, ErrorKind, Result};
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 
 use crate::format::manifest::Snapshot;
-use crate::run::visit_runs;
+use crate::run::{Run, visit_runs};
 use crate::run_set::RunSet;
 use crate::storage::{CHUNK_BYTES, Extent, StoredObject};
 use crate::{ManifestPointer, PageStore};
@@ -23,6 +23,12 @@ struct KnownRuns {
     runs: RunSet,
 }
 
+impl KnownRuns {
+    fn select_runs(&self, max_bytes: u64) -> &[Arc<Run>] {
+        if max_bytes == 0 { &[] } else { &self.runs }
+    }
+}
+
 /// The layers that [`PageStore::mirror_layers`] has handled for one branch of another node's shard.
 #[derive(Default)]
 pub struct LayerMirror {
@@ -36,6 +42,14 @@ impl LayerMirror {
     /// Returns the last manifest that was mirrored completely.
     pub fn get_pointer(&self) -> Option<&ManifestPointer> {
         self.manifest.as_ref().map(|(pointer, _)| pointer)
+    }
+}
+
+/// Returns the error of a damaged object as a value, because it must not keep the other objects out of the cache.
+fn separate_damage<T>(result: Result<T>) -> Result<Option<Error>> {
+    match result {
+        Err(error) if error.kind != ErrorKind::Corruption => Err(error),
+        result => Ok(result.err()),
     }
 }
 
@@ -62,8 +76,8 @@ impl PageStore {
         let storage = &self.node.storage;
         let manifest = storage.read_manifest(branch, pointer, known.snapshot.clone()).await?;
         *known = KnownRuns { snapshot: manifest.snapshot, runs: RunSet::open_runs(branch, manifest.runs, &known.runs) };
-        let runs = if max_bytes == 0 { &[] } else { &*known.runs };
-        visit_runs(runs, |run| run.load_directory(storage)).await?;
+        let runs = known.select_runs(max_bytes);
+        visit_runs(runs, |run| run.load_directory(storage).map(separate_damage)).await?;
         let copies = runs.iter().rev().flat_map(|run| run.iterate_index_copies()).map(StoredObject::from);
         let (mut layers, mut byte_count, mut names) = (Vec::new(), 0, HashSet::new());
         for object in copies
@@ -80,13 +94,16 @@ impl PageStore {
     }
 
     /// Copies the indexes and newest layers of a manifest that fit in `max_bytes` to the disk cache, and returns their size.
-    /// It needs no open shard. It fails if the manifest's owner deletes an object meanwhile.
+    /// It needs no open shard. If an object is damaged or deleted, it fails after it has copied the others.
     pub async fn preload_layers(&self, branch: BranchId, pointer: &ManifestPointer, max_bytes: u64) -> Result<u64> {
-        let (layers, byte_count) = self.select_layers(&mut KnownRuns::default(), branch, pointer, max_bytes).await?;
+        let mut known = KnownRuns::default();
+        let (layers, byte_count) = self.select_layers(&mut known, branch, pointer, max_bytes).await?;
         let extents: Vec<_> = layers.into_iter().flat_map(|layer| split_layer(branch, layer)).collect();
-        let preload_extent = |extent| self.preload_extent(extent);
-        stream::iter(extents).map(Ok).try_for_each_concurrent(MAX_CONCURRENT_PRELOADS, preload_extent).await?;
-        Ok(byte_count)
+        let preloads = stream::iter(extents).map(|extent| self.preload_extent(extent).map(separate_damage));
+        let damages: Vec<_> = preloads.buffer_unordered(MAX_CONCURRENT_PRELOADS).try_collect().await?;
+        // This reports a damaged directory.
+        visit_runs(known.select_runs(max_bytes), |run| run.load_directory(&self.node.storage)).await?;
+        damages.into_iter().flatten().next().map_or(Ok(byte_count), Err)
     }
 
     /// Like `preload_layers`, but with one request at a time, and it evicts the layers of `mirror` that are no longer
@@ -108,7 +125,9 @@ impl PageStore {
                 && !split_layer(branch, layer).all(|extent| storage.is_extent_on_disk(&extent))
             {
                 for extent in split_layer(branch, layer) {
-                    self.preload_extent(extent).await?;
+                    if separate_damage(self.preload_extent(extent).await)?.is_some() {
+                        break;
+                    }
                 }
                 mirror.downloaded_layers.insert(layer.name.id, layer);
             }

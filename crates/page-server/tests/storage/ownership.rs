@@ -173,10 +173,8 @@ fn preloaded_server_reads_no_layer_from_the_object_store_after_a_move() {
 }
 
 /// A forced recovery of the log relies on this to discard lost WAL.
-#[test]
-fn replica_forgets_its_wal_when_the_owner_takes_a_new_generation() {
-    let storage = Storage::start(1);
-    storage.start_page_server("pages-1");
+/// A secondary follows only the branches that endpoints point to.
+fn create_root_endpoint(storage: &Storage) {
     storage.put_record(&EndpointRecord {
         name: "writes".into(),
         branch: ROOT,
@@ -189,6 +187,43 @@ fn replica_forgets_its_wal_when_the_owner_takes_a_new_generation() {
         must_disable_subscriptions: false,
         transfer: None,
     });
+}
+
+#[test]
+fn lost_first_state_is_restored_from_the_disk_cache_of_the_secondary() {
+    let storage = Storage::start(1);
+    create_root_endpoint(&storage);
+    let mut writer = ImageWriter::start_root(&storage);
+    let list_layers = || {
+        let objects = list_layer_objects(&storage).into_iter().map(|object| (object.location, object.size));
+        Vec::from_iter(objects.filter(|(path, _)| path.extension() == Some("layer")))
+    };
+    let lost_layers = list_layers();
+    assert!(!lost_layers.is_empty());
+    let position = writer.commit_images(0..1, 1);
+    writer.writer.close_log();
+    let metrics = storage.start_node("pages-1", NodeRole::PageServer, storage.context.objects.clone()).metrics;
+    wait_until("the secondary has the layers", || {
+        let mut text = String::new();
+        prometheus_client::encoding::text::encode(&mut text, &metrics.lock()).unwrap();
+        text.lines()
+            .any(|line| !line.starts_with('#') && line.contains("secondary_bytes") && !line.ends_with(" 0"))
+            .then_some(())
+    });
+    storage.stop_node("pages-0");
+    for (path, _) in &lost_layers {
+        storage.runtime.block_on(storage.context.objects.delete(path)).unwrap();
+    }
+    storage.start_page_server("pages-0");
+    assert_eq!(wait_until("ingest has loaded its state", || read_markers(&storage, ROOT, position.lsn, 1).ok()), [1]);
+    assert!(lost_layers.iter().all(|layer| list_layers().contains(layer)));
+}
+
+#[test]
+fn replica_forgets_its_wal_when_the_owner_takes_a_new_generation() {
+    let storage = Storage::start(1);
+    storage.start_page_server("pages-1");
+    create_root_endpoint(&storage);
     let mut writer = ImageWriter::start_root(&storage);
     let lsn = writer.commit_images(0..BLOCK_COUNT, 1).lsn;
     let get_replica_lsn = || storage.send_call("pages-1", &GetReplicaLsn { branch: ROOT }).unwrap();

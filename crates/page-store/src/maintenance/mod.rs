@@ -33,6 +33,7 @@ pub use self::damage::Damage;
 pub(crate) use self::ledger::{NewObjects, ObjectLedger};
 pub use self::rebuild::Rebuild;
 pub(crate) use self::rebuild::RebuildScope;
+pub use self::restoration::DamagedObjects;
 use crate::state::BranchState;
 
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(10);

@@ -1,22 +1,56 @@
-//! Stores damaged objects again from this node's caches, or from the bucket's earlier versions.
+//! Stores damaged objects again from a node's caches, or from the bucket's earlier versions.
 //!
 //! A name still has only one content, so every cache and every other shard's manifest stays valid.
 
-use branchline_types::{ErrorKind, Result};
+use branchline_types::{BranchId, Error, ErrorKind, Result};
 use bytes::Bytes;
+use serde::{Deserialize, Serialize};
 
 use super::damage::list_layers;
 use super::{Damage, NewObjects};
-use crate::Branch;
 use crate::format::block::Block;
 use crate::format::directory::Directory;
 use crate::format::index::Index;
+use crate::format::manifest::RunDescriptor;
 use crate::format::object_name::ObjectName;
 use crate::format::section::decode_section;
 use crate::key_range::KeyRange;
 use crate::rewrite::{Job, JobKind, run_job};
 use crate::run::Run;
 use crate::storage::{Extent, Storage};
+use crate::{Branch, PageStore};
+
+/// Describes a `Damage` to a node that has not opened its shard.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct DamagedObjects {
+    branch: BranchId,
+    run: RunDescriptor,
+    names: Vec<ObjectName>,
+}
+
+impl Damage {
+    pub fn describe_objects(&self) -> DamagedObjects {
+        DamagedObjects { branch: self.run.branch, run: self.run.descriptor.clone(), names: self.objects.clone() }
+    }
+}
+
+impl PageStore {
+    /// Uploads the layers of another node's shard that are intact in the disk cache. Returns true if that was all objects.
+    pub async fn restore_cached_layers(&self, objects: DamagedObjects) -> Result<bool> {
+        let (storage, run) = (&self.node.storage, Run::new(objects.branch, objects.run, None));
+        run.load_directory(storage).await?;
+        let mut is_complete = true;
+        for name in objects.names {
+            let (reader, run) = (storage.clone(), run.clone());
+            let read = storage.runtime.spawn_blocking(move || read_cached_object(&reader, &run, name));
+            match read.await.map_err(Error::unavailable)? {
+                Some(bytes) => storage.write_object(objects.branch, name, bytes).await?,
+                None => is_complete = false,
+            }
+        }
+        Ok(is_complete)
+    }
+}
 
 impl Branch {
     /// Uploads the damaged objects that have intact copies. Returns true if that was all of them.
