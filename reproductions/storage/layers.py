@@ -681,15 +681,16 @@ def check_merged_layer_of_a_copied_database_is_rebuilt(context):
     cluster.require_command("gc", "shop")
     earlier_layers = bucket.list_layers()
     run_query(uri, "CREATE DATABASE clone TEMPLATE postgres STRATEGY file_copy")
+    cluster.require_command("gc", "shop")
     copied_keys = bucket.list_layers().keys() - earlier_layers.keys()
     for _ in range(8):  # Eight runs start a merge, which keeps the layers that have only pages of the copy.
         run_query(uri, "INSERT INTO items VALUES (1)")
         cluster.require_command("gc", "shop")
     require_condition(wait_until(lambda: len(list_run_directories(bucket)) < 8, 60), "no merge has ended")
-    lost_layers = {key: size for key, size in bucket.list_layers().items() if key in copied_keys}
-    require_condition(lost_layers, "the merge kept no layer of the copy")
+    lost_keys = copied_keys & bucket.list_layers().keys()
+    require_condition(lost_keys, "the merge kept no layer of the copy")
     cluster.kill_node("page-server-1")
-    for key in lost_layers if context.should_inject_fault else []:
+    for key in lost_keys if context.should_inject_fault else []:
         bucket.send_request("DELETE", key)
     cluster.start_node("page-server-1")
     clone_uri = urllib.parse.urlsplit(uri)._replace(path="/clone").geturl()
