@@ -51,7 +51,11 @@ impl RemoteReader {
             let mut connection = idle_connection.map_or_else(connect, Ok)?;
             connection.get_socket().set_read_timeout(Some(POLL_INTERVAL))?;
             let keys = indexes.iter().map(|index| request.keys[*index]).collect();
-            connection.send_read(ReadRequest { keys, is_compressed: connection.is_remote(), ..*request })?;
+            connection.send_read(ReadRequest {
+                keys,
+                is_compressed: connection.should_compress(indexes.len()),
+                ..*request
+            })?;
             pending_reads.push((pool_key, connection, indexes));
         }
         let mut pages = vec![None; request.keys.len()];

@@ -1,6 +1,7 @@
 //! Pipelined page reads from one page server.
 
 use std::collections::VecDeque;
+use std::io::ErrorKind;
 use std::net::TcpStream;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -9,6 +10,7 @@ use branchline_types::{Error, Key, Lsn, Result};
 use branchline_wire::Credential;
 use branchline_wire::blocking::Connection;
 
+use crate::link_speed::{LinkSpeed, MIN_TIMED_PAGES};
 use crate::page_reply::ReplyDecoder;
 use crate::{Page, ReadRequest, Request};
 
@@ -18,14 +20,16 @@ pub struct PageConnection {
     /// The keys of each unanswered request, oldest first.
     pending_keys: VecDeque<Vec<Key>>,
     is_broken: bool,
-    is_remote: bool,
+    link_speed: LinkSpeed,
+    /// When `wait_for_reply` found the first bytes of the next reply.
+    transfer_start_time: Option<Instant>,
     received_byte_count: u64,
     decoder: ReplyDecoder,
 }
 
 impl PageConnection {
     pub fn connect(address: &str, credential: &Credential) -> Result<Self> {
-        Self::wrap_connection(Connection::connect(address, credential)?)
+        Connection::connect(address, credential).map(Self::wrap_connection)
     }
 
     /// Calls `check_wait` about every `poll_interval` while the server is silent, and returns its error.
@@ -35,7 +39,7 @@ impl PageConnection {
         poll_interval: Duration,
         check_wait: &impl Fn() -> Result<()>,
     ) -> Result<Self> {
-        Self::wrap_connection(Connection::connect_while(address, credential, poll_interval, check_wait)?)
+        Connection::connect_while(address, credential, poll_interval, check_wait).map(Self::wrap_connection)
     }
 
     /// Like `connect_while` for each of `addresses`, concurrently.
@@ -46,25 +50,24 @@ impl PageConnection {
         check_wait: &impl Fn() -> Result<()>,
     ) -> impl Iterator<Item = Result<Self>> {
         let connections = Connection::connect_all(addresses, credential, poll_interval, check_wait);
-        connections.into_iter().map(|connection| Self::wrap_connection(connection?))
+        connections.into_iter().map(|connection| connection.map(Self::wrap_connection))
     }
 
-    fn wrap_connection(connection: Connection) -> Result<Self> {
-        let local_ip = connection.get_socket().local_addr()?.ip();
-        let peer_ip = connection.get_socket().peer_addr()?.ip();
-        Ok(Self {
+    fn wrap_connection(connection: Connection) -> Self {
+        Self {
             connection,
             pending_keys: VecDeque::new(),
             is_broken: false,
-            is_remote: peer_ip != local_ip,
+            link_speed: LinkSpeed::default(),
+            transfer_start_time: None,
             received_byte_count: 0,
             decoder: ReplyDecoder::default(),
-        })
+        }
     }
 
-    /// True if the server is on another host, so that compression saves time on a network.
-    pub fn is_remote(&self) -> bool {
-        self.is_remote
+    /// True if the replies that `wait_for_reply` has timed show that compression speeds up one of `page_count` pages.
+    pub fn should_compress(&self, page_count: usize) -> bool {
+        page_count >= MIN_TIMED_PAGES && self.link_speed.is_slow()
     }
 
     /// Returns the size of all replies as they were sent.
@@ -109,7 +112,21 @@ impl PageConnection {
 
     /// Returns false, and loses no data, if the socket's read timeout expires or a signal arrives.
     pub fn wait_for_reply(&mut self) -> Result<bool> {
-        self.use_connection(|this| this.connection.reader.wait_for_frame())
+        self.use_connection(|this| {
+            if this.pending_keys.front().is_some_and(|keys| keys.len() >= MIN_TIMED_PAGES)
+                && this.transfer_start_time.is_none()
+                && !this.connection.reader.has_frame()
+            {
+                match this.get_socket().peek(&mut [0]) {
+                    Err(error) if matches!(error.kind(), ErrorKind::WouldBlock | ErrorKind::Interrupted) => {
+                        return Ok(false);
+                    }
+                    result => result?,
+                };
+                this.transfer_start_time = Some(Instant::now());
+            }
+            this.connection.reader.wait_for_frame()
+        })
     }
 
     /// Receives the reply to the oldest unanswered request, and visits its pages in request order. Returns an LSN up
@@ -124,6 +141,9 @@ impl PageConnection {
         self.use_connection(|this| {
             let frame = this.connection.reader.receive_frame()?;
             this.received_byte_count += frame.len() as u64;
+            if let Some(start_time) = this.transfer_start_time.take() {
+                this.link_speed.record_reply(frame.len(), start_time.elapsed());
+            }
             this.decoder.decode_page_reply(frame, &keys, visit_page)
         })?
     }

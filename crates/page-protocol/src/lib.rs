@@ -10,7 +10,7 @@
 //! # fn read_page(routes: ShardRoutes, credential: branchline_wire::Credential, branch: BranchId, key: Key) -> Result<()> {
 //! let mut connection = PageConnection::connect(routes.get_address(&key), &credential)?;
 //! let lsn = Lsn(0x100_0028);
-//! let (keys, is_compressed) = (vec![key], connection.is_remote());
+//! let (keys, is_compressed) = (vec![key], connection.should_compress(1));
 //! let (not_modified_since, is_background, has_low_priority) = (lsn, false, false);
 //! connection.send_read(ReadRequest { branch, lsn, not_modified_since, keys, is_compressed, is_background, has_low_priority })?;
 //! connection.receive_pages(|page| println!("{:?} last changed at {}", page.key, page.version))?;
@@ -19,6 +19,7 @@
 
 mod connection;
 mod import;
+mod link_speed;
 mod messages;
 mod page_reply;
 mod routes;

@@ -8,7 +8,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::thread;
 use std::time::{Duration, Instant};
 
-use branchline_compute_shared::{ReadClass, SharedServer};
+use branchline_compute_shared::{LoadBatch, ReadClass, SharedServer};
 use branchline_page_protocol::MAX_BATCH_PAGES;
 use branchline_types::{Key, Result};
 
@@ -92,9 +92,10 @@ pub fn load_pages(
                 return Ok(None);
             }
             let remaining_keys = keys.get(next_index.fetch_add(batch_size, Relaxed)..).unwrap_or_default();
-            Ok(remaining_keys.chunks(batch_size).next().inspect(|batch| {
-                wait_for_rate_limit(batch.len());
-                report_batch(batch.len());
+            Ok(remaining_keys.chunks(batch_size).next().map(|keys| {
+                wait_for_rate_limit(keys.len());
+                report_batch(keys.len());
+                LoadBatch { keys, is_link_saturated: limit.window.as_deref().is_some_and(Window::is_link_saturated) }
             }))
         };
         let mut loader = server.create_page_loader(options.class);

@@ -24,6 +24,8 @@ const INITIAL_WINDOW_PAGES: f64 = 32.0;
 const MIN_TARGET_DELAY: Duration = Duration::from_millis(3);
 /// The least of these round trips shows the standing queue, without bursts and scheduling delays.
 const PROBES_PER_UPDATE: usize = 3;
+/// A busy CPU delays the probes of single updates too, and compression would make it busier.
+const MIN_SATURATED_UPDATES: usize = 8;
 const MIN_PROBE_INTERVAL: Duration = Duration::from_millis(3);
 const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
 const RECONNECT_DELAY: Duration = Duration::from_millis(100);
@@ -34,11 +36,18 @@ struct WindowState {
     min_round_trip: Duration,
     /// Since the last update.
     received_page_count: usize,
+    /// The consecutive updates that have found a standing queue.
+    queued_update_count: usize,
 }
 
 impl WindowState {
     fn new() -> Self {
-        Self { window_pages: INITIAL_WINDOW_PAGES, min_round_trip: Duration::MAX, received_page_count: 0 }
+        Self {
+            window_pages: INITIAL_WINDOW_PAGES,
+            min_round_trip: Duration::MAX,
+            received_page_count: 0,
+            queued_update_count: 0,
+        }
     }
 
     /// Moves `window_pages` halfway to the size at which `round_trip` would include the target delay.
@@ -46,9 +55,11 @@ impl WindowState {
         self.min_round_trip = self.min_round_trip.min(round_trip);
         let target_delay = MIN_TARGET_DELAY.max(self.min_round_trip / 2);
         let received_pages = std::mem::take(&mut self.received_page_count) as f64;
+        let is_queue_empty = round_trip < self.min_round_trip + target_delay / 4;
+        self.queued_update_count = if is_queue_empty { 0 } else { self.queued_update_count + 1 };
         // Once the link is full, only its own pages are scaled. Scaling those that wait for the object store too would
         // overcorrect, and the window would oscillate.
-        let scaled_pages = match round_trip < self.min_round_trip + target_delay / 4 {
+        let scaled_pages = match is_queue_empty {
             true => self.window_pages,
             false => self.window_pages.min(received_pages / PROBES_PER_UPDATE as f64),
         };
@@ -70,6 +81,10 @@ pub struct Window {
 }
 
 impl Window {
+    pub fn is_link_saturated(&self) -> bool {
+        self.state.lock().queued_update_count >= MIN_SATURATED_UPDATES
+    }
+
     /// Records the pages that arrived since the stream's last call, and returns how many it may have pending.
     pub fn update_stream(self: &Arc<Self>, received_page_count: usize) -> usize {
         let mut state = self.state.lock();

@@ -86,6 +86,8 @@ pub(super) struct Fetcher<'a> {
     pending_keys: HashMap<Key, usize>,
     last_failure_time: Option<Instant>,
     received_byte_count: u64,
+    /// Requests compression, which a connection alone does only if it finds its own share of the link slow.
+    pub is_link_saturated: bool,
 }
 
 fn check_route(server: &SharedServer, key: &Key, address: &str) -> Result<()> {
@@ -104,6 +106,7 @@ impl<'a> Fetcher<'a> {
             pending_keys: HashMap::default(),
             last_failure_time: None,
             received_byte_count: 0,
+            is_link_saturated: false,
         }
     }
 
@@ -219,7 +222,7 @@ impl<'a> Fetcher<'a> {
         // deposed primary from reading its successor's changes.
         let lsn = self.server.get_committed_lsn().max(not_modified_since);
         let branch = routing.branch;
-        let is_compressed = connection.is_remote();
+        let is_compressed = self.is_link_saturated || connection.should_compress(keys.len());
         connection.send_read(ReadRequest {
             branch,
             lsn,

@@ -14,21 +14,29 @@ use crate::SharedServer;
 /// The most pages that `load_pages` has requested and not received. These 16 MB cover a read from the object store.
 const MAX_PENDING_PAGES: usize = 8 * MAX_BATCH_PAGES;
 
+pub struct LoadBatch<'keys> {
+    pub keys: &'keys [Key],
+    /// The caller has measured a standing queue on the link, so compression raises the rate.
+    pub is_link_saturated: bool,
+}
+
 struct Load<'a, TakeBatch> {
     server: &'a SharedServer,
     access: Access,
     take_batch: TakeBatch,
     batch_size: usize,
+    is_link_saturated: bool,
     /// In request order, which is mostly the order of arrival.
     pending_pages: VecDeque<(Key, Lsn)>,
     scratch_page: Page,
     added_page_count: usize,
 }
 
-impl<'keys, TakeBatch: FnMut(usize) -> Result<Option<&'keys [Key]>>> PageRequest for Load<'_, TakeBatch> {
+impl<'keys, TakeBatch: FnMut(usize) -> Result<Option<LoadBatch<'keys>>>> PageRequest for Load<'_, TakeBatch> {
     fn list_missing_pages(&mut self) -> Result<Vec<(Key, Lsn)>> {
         let mut first_batch_size = None;
-        while let Some(keys) = (self.take_batch)(self.pending_pages.len())? {
+        while let Some(LoadBatch { keys, is_link_saturated }) = (self.take_batch)(self.pending_pages.len())? {
+            self.is_link_saturated = is_link_saturated;
             self.batch_size = *first_batch_size.get_or_insert(keys.len());
             self.pending_pages.extend(self.server.select_fetchable_pages(keys.iter().copied())?);
         }
@@ -37,6 +45,10 @@ impl<'keys, TakeBatch: FnMut(usize) -> Result<Option<&'keys [Key]>>> PageRequest
 
     fn get_max_request_pages(&self) -> usize {
         self.batch_size
+    }
+
+    fn is_link_saturated(&self) -> bool {
+        self.is_link_saturated
     }
 
     /// An outdated page is not requested again: PostgreSQL has written it since, and so cached it.
@@ -75,7 +87,7 @@ impl PageLoader<'_> {
     /// Caches the relation pages `keys`, from all page servers in parallel, and returns how many it added. It skips
     /// pages that PostgreSQL is writing, and waits for unavailable page servers until the server is closed.
     pub fn load_pages(&mut self, keys: &[Key]) -> Result<usize> {
-        let mut batches = keys.chunks(MAX_BATCH_PAGES);
+        let mut batches = keys.chunks(MAX_BATCH_PAGES).map(|keys| LoadBatch { keys, is_link_saturated: false });
         self.load_batches(|pending_count| Ok((pending_count < MAX_PENDING_PAGES).then(|| batches.next()).flatten()))
     }
 
@@ -83,13 +95,14 @@ impl PageLoader<'_> {
     /// that returns `None`. It ends when no page is pending then.
     pub fn load_batches<'keys>(
         &mut self,
-        take_batch: impl FnMut(usize) -> Result<Option<&'keys [Key]>>,
+        take_batch: impl FnMut(usize) -> Result<Option<LoadBatch<'keys>>>,
     ) -> Result<usize> {
         let mut load = Load {
             server: self.fetcher.get_server(),
             access: self.access,
             take_batch,
             batch_size: MAX_BATCH_PAGES,
+            is_link_saturated: false,
             pending_pages: VecDeque::new(),
             scratch_page: [0; PAGE_SIZE],
             added_page_count: 0,

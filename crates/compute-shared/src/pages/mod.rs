@@ -40,7 +40,7 @@ pub use self::fetcher::ReadClass;
 pub use self::hot_set::{BufferedPage, HotPage, PageRanking};
 pub use self::index_prefetch::{IndexPrefetcher, IndexScan, ScanPage, ScanStep};
 pub(crate) use self::last_written::WriteRecord;
-pub use self::loader::PageLoader;
+pub use self::loader::{LoadBatch, PageLoader};
 use self::local_state::{LocalState, extract_local_state};
 pub use self::readahead::Readahead;
 pub use self::reader::PageReader;

@@ -21,6 +21,9 @@ pub(super) trait PageRequest {
     fn get_max_request_pages(&self) -> usize {
         MAX_BATCH_PAGES
     }
+    fn is_link_saturated(&self) -> bool {
+        false
+    }
     /// Returns false if the page is not part of this request.
     fn accept_page(&mut self, page: &FetchedPage<'_>) -> Result<bool>;
 }
@@ -58,6 +61,7 @@ pub(super) fn fetch_requested_pages(
         let mut pages = request.list_missing_pages()?;
         let Some(&(awaited_key, _)) = pages.first() else { return Ok(()) };
         pages.retain(|(key, _)| !fetcher.is_pending(key));
+        fetcher.is_link_saturated = request.is_link_saturated();
         let mut accept_result = Ok(());
         let fetch_result = fetcher.request_pages(&pages, request.get_max_request_pages(), &check_wait).and_then(|()| {
             fetcher.receive_reply(&awaited_key, &check_wait, |page| match request.accept_page(page) {
