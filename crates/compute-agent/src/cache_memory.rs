@@ -5,7 +5,7 @@
 
 use std::collections::HashMap;
 use std::sync::{Arc, Weak};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use branchline_compute_shared::SharedServer;
 use branchline_node::get_memory_bytes;
@@ -13,10 +13,15 @@ use branchline_types::BranchId;
 use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
+use crate::blocking::run_blocking;
+
 /// The default budget is this fraction of the memory. The rest is for shared buffers, backends and other nodes.
 const DEFAULT_BUDGET_DIVISOR: u64 = 4;
 const MEGABYTE: u64 = 1 << 20;
 const RELEASE_POLL_INTERVAL: Duration = Duration::from_millis(100);
+const MAPPING_INTERVAL: Duration = Duration::from_secs(2);
+/// The kernel copies each page, so this limits a server's share of a core.
+const MAPPING_SLEEP_RATIO: u32 = 3;
 
 /// Memory for one branch's cache on this host.
 pub type Reservation = Arc<OwnedSemaphorePermit>;
@@ -52,6 +57,22 @@ impl CacheMemory {
         let reservation = Arc::new(permit);
         reservations.insert(branch, Arc::downgrade(&reservation));
         Some(reservation)
+    }
+}
+
+/// Gives huge pages to the used part of an in-memory cache, whose hits then need no system call. It never returns.
+pub async fn extend_cache_mapping(server: Arc<SharedServer>) {
+    loop {
+        tokio::time::sleep(MAPPING_INTERVAL).await;
+        while server.can_extend_cache_mapping() {
+            let (server, start_time) = (server.clone(), Instant::now());
+            let result = run_blocking(move || Ok(server.extend_cache_mapping()?)).await;
+            tokio::time::sleep(start_time.elapsed() * MAPPING_SLEEP_RATIO).await;
+            if let Err(error) = result {
+                tracing::debug!(%error, "the kernel refused a huge page for the page cache");
+                break;
+            }
+        }
     }
 }
 

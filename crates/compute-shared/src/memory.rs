@@ -1,4 +1,4 @@
-//! The shared mapping. It holds only atomics, so no interleaving of processes is undefined behavior.
+//! The shared mapping. It lends only atomics, and bytes are copied without a reference to them.
 //!
 //! The memory is a sealed `memfd`. A mapped disk file would make commits wait for writeback and the file system's
 //! journal. The agent and the shim come from one binary, so the layout needs no version.
@@ -7,6 +7,7 @@
 
 use std::ops::Range;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
+use std::sync::atomic::AtomicU8;
 use std::{io, ptr, slice};
 
 use rustix::fs::{self, MemfdFlags, SealFlags};
@@ -23,8 +24,8 @@ pub(crate) struct SharedMemory {
 }
 
 impl SharedMemory {
-    pub fn create(byte_count: usize) -> io::Result<Self> {
-        let descriptor = fs::memfd_create("branchline-server", MemfdFlags::CLOEXEC | MemfdFlags::ALLOW_SEALING)?;
+    pub fn create(name: &str, byte_count: usize) -> io::Result<Self> {
+        let descriptor = fs::memfd_create(name, MemfdFlags::CLOEXEC | MemfdFlags::ALLOW_SEALING)?;
         fs::ftruncate(&descriptor, byte_count as u64)?;
         fs::fcntl_add_seals(&descriptor, SealFlags::SHRINK | SealFlags::GROW | SealFlags::SEAL)?;
         Self::map_descriptor(descriptor)
@@ -44,6 +45,22 @@ impl SharedMemory {
 
     pub fn get_descriptor(&self) -> BorrowedFd<'_> {
         self.descriptor.as_fd()
+    }
+
+    fn locate_bytes(&self, offset: usize, byte_count: usize) -> *mut u8 {
+        self.get_slice::<AtomicU8>(offset, byte_count).as_ptr().cast_mut().cast()
+    }
+
+    /// The caller excludes writers of the range, or else verifies `bytes`.
+    pub fn read_bytes(&self, offset: usize, bytes: &mut [u8]) {
+        // SAFETY: the range is mapped, and `bytes` is outside the mapping, which lends no plain bytes.
+        unsafe { ptr::copy_nonoverlapping(self.locate_bytes(offset, bytes.len()), bytes.as_mut_ptr(), bytes.len()) }
+    }
+
+    /// The caller excludes other users of the range.
+    pub fn write_bytes(&self, offset: usize, bytes: &[u8]) {
+        // SAFETY: as in `read_bytes`, and the mapping is writable.
+        unsafe { ptr::copy_nonoverlapping(bytes.as_ptr(), self.locate_bytes(offset, bytes.len()), bytes.len()) }
     }
 
     /// Returns `count` values at byte `offset`. Every field of `T` must be atomic.

@@ -53,6 +53,7 @@ pub struct ServerConfig {
 #[derive(FromBytes)]
 pub(crate) struct Header {
     cache_set_count: AtomicU32,
+    is_cache_in_memory: AtomicU32,
     virtual_fork_count: AtomicU32,
     segment_bytes: AtomicU32,
     sequence_advance_count: AtomicU32,
@@ -134,9 +135,11 @@ impl SharedServer {
             cache_set_count: (page_cache_bytes / CacheSet::BYTE_COUNT).max(1) as usize,
             virtual_fork_count: logged_forks.len(),
         };
-        let memory = SharedMemory::create(layout.get_byte_count()).add_context(|| "creating shared memory")?;
+        let memory = SharedMemory::create("branchline-server", layout.get_byte_count())
+            .add_context(|| "creating shared memory")?;
         let header = &memory.get_slice::<Header>(0, 1)[0];
         header.cache_set_count.store(layout.cache_set_count as u32, Relaxed);
+        header.is_cache_in_memory.store(is_cache_in_memory.into(), Relaxed);
         header.virtual_fork_count.store(layout.virtual_fork_count as u32, Relaxed);
         header.segment_bytes.store(segment_size.get_byte_count() as u32, Relaxed);
         header.pages.min_lsn.advance_to(start_lsn);
@@ -156,8 +159,11 @@ impl SharedServer {
             .mode(0o700)
             .create(directory.join(SPILL_DIRECTORY_NAME))
             .add_context(|| format!("creating {}", directory.display()))?;
-        let cache_files =
-            if is_cache_in_memory { CacheFiles::create_in_memory() } else { CacheFiles::create_on_disk(directory) };
+        let cache_files = if is_cache_in_memory {
+            CacheFiles::create_in_memory(layout.cache_set_count)
+        } else {
+            CacheFiles::create_on_disk(directory)
+        };
         let cache_files = cache_files.add_context(|| "creating the page cache")?;
         let wal_event = eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK).map_err(std::io::Error::from)?;
         let routing_cache = RoutingCache::Writer(Mutex::new(Arc::new(routing)));
@@ -168,10 +174,12 @@ impl SharedServer {
 
     /// Attaches to the server whose [`Self::iterate_descriptors`] this process inherited.
     pub fn open(directory: &Path, mut descriptors: Vec<OwnedFd>) -> Result<Self> {
-        let ((memory_descriptor, wal_event), cache_files) =
-            (descriptors.pop().zip(descriptors.pop()).zip(CacheFiles::from_descriptors(descriptors)))
-                .ok_or_else(|| Error::invalid_input("the number of inherited descriptors is wrong"))?;
+        let (memory_descriptor, wal_event) = (descriptors.pop().zip(descriptors.pop()))
+            .ok_or_else(|| Error::invalid_input("the number of inherited descriptors is wrong"))?;
         let memory = SharedMemory::map_descriptor(memory_descriptor).add_context(|| "mapping shared memory")?;
+        let is_in_memory = memory.get_slice::<Header>(0, 1)[0].is_cache_in_memory.load(Relaxed) != 0;
+        let cache_files =
+            CacheFiles::from_descriptors(descriptors, is_in_memory).add_context(|| "opening the page cache")?;
         Self::open_memory(directory, memory, wal_event, cache_files, RoutingCache::Reader(Mutex::default()))
     }
 

@@ -108,7 +108,7 @@ impl Drop for MockPageServer {
     }
 }
 
-/// A primary whose cache has one set of 32 pages.
+/// A primary whose cache has one set of 32 pages by default.
 pub struct TestServer {
     server: SharedServer,
     pub page_server: MockPageServer,
@@ -117,16 +117,20 @@ pub struct TestServer {
 
 impl TestServer {
     pub fn start() -> Self {
+        Self::start_with_cache(0, false)
+    }
+
+    pub fn start_with_cache(page_cache_bytes: u64, is_cache_in_memory: bool) -> Self {
         let page_server = MockPageServer::start();
         let directory = TempDir::new().unwrap();
         let config = ServerConfig {
-            is_cache_in_memory: false,
+            is_cache_in_memory,
             branch: BRANCH,
             credential: Credential::issue(&get_secret(), Scope::Branch(BRANCH)),
             routes: page_server.get_routes(),
             start_lsn: START_LSN,
             segment_size: SegmentSize::DEFAULT,
-            page_cache_bytes: 0,
+            page_cache_bytes,
             logged_forks: Vec::new(),
         };
         let server = SharedServer::create(directory.path(), config).unwrap();

@@ -1,4 +1,4 @@
-//! Loads a hot set into a new server's page cache.
+//! Loads a hot set into a new server's page cache, and afterwards maps the used part of that cache.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -23,6 +23,7 @@ use super::encoding::PageOrder;
 use super::streams::{StreamOptions, load_pages};
 use super::window::WarmingWindows;
 use crate::blocking::run_blocking;
+use crate::cache_memory::extend_cache_mapping;
 use crate::metrics::Metrics;
 use crate::start_queue::BurstDetector;
 use crate::stopwatch::Stopwatch;
@@ -154,6 +155,7 @@ impl Warmer {
         let has_loaded_all_pages = Arc::new(AtomicBool::new(false));
         let task_has_loaded_all_pages = has_loaded_all_pages.clone();
         let start_time = Instant::now() + limits.start_delay;
+        let mapped_server = server.clone();
         let task = async move {
             sleep_until(start_time).await;
             let mut stopwatch = Stopwatch::start();
@@ -185,6 +187,7 @@ impl Warmer {
                 tracing::warn!(%error, "the page cache was not warmed");
             }
             task_progress.send_modify(|progress| progress.is_complete = true);
+            extend_cache_mapping(mapped_server).await;
         };
         Self {
             progress,

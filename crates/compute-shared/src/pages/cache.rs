@@ -1,31 +1,23 @@
 //! The bounded page cache: a set-associative index in shared memory, and page contents in files.
 //!
 //! A page can occupy only the ways of one set. Each set has its own lock and its own clock sweep, so there are no
-//! global lists. Contents are copied with `pread` and `pwrite`, which report a full or failing disk as an error where
-//! a mapping would raise `SIGBUS`. After any such error the page is no longer cached. A checksum catches the failures
-//! that Linux does not report: after a failed writeback, a read returns whichever page the disk held before.
+//! global lists. After any error of a file, the page is no longer cached. A checksum catches the failures that Linux
+//! does not report: after a failed writeback, a read returns whichever page the disk held before.
 
-use std::fs::File;
-use std::io;
-use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
-use std::os::unix::fs::{FileExt, OpenOptionsExt};
-use std::path::Path;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicU8, AtomicU32, AtomicU64};
+use std::sync::atomic::{AtomicU8, AtomicU32};
 
 use branchline_postgres_format::{Page, compute_crc32c};
 use branchline_types::{Key, KeyKind, PAGE_SIZE, Result};
-use rustix::fs::{MemfdFlags, memfd_create};
 use zerocopy::FromBytes;
 
+use super::cache_files::PageLocation;
 use super::hot_set::is_inner_page;
 use super::last_written::RecentWrites;
 use crate::SharedServer;
 use crate::sync::{Lock, LockGuard};
 
-const WAY_COUNT: usize = 32;
-/// Linux serializes buffered writes to one file.
-const FILE_COUNT: usize = 16;
+pub(super) const WAY_COUNT: usize = 32;
 /// A page survives this many sweeps without use, at most.
 pub(super) const MAX_USAGE: u8 = 7;
 /// A full set takes one in this many pages of long scans. One scan then displaces little, and repeated scans of a table
@@ -99,40 +91,14 @@ impl CacheSet {
     }
 }
 
-pub(crate) struct CacheFiles(Vec<File>);
-
-impl CacheFiles {
-    pub fn create_on_disk(directory: &Path) -> io::Result<Self> {
-        let mut options = File::options();
-        options.read(true).write(true).create(true).mode(0o600);
-        let open_file = |index| options.open(directory.join(format!("cache.{index}")));
-        (0..FILE_COUNT).map(open_file).collect::<io::Result<_>>().map(Self)
-    }
-
-    pub fn create_in_memory() -> io::Result<Self> {
-        let create_file = |_| Ok(memfd_create("branchline-page-cache", MemfdFlags::CLOEXEC)?.into());
-        (0..FILE_COUNT).map(create_file).collect::<io::Result<_>>().map(Self)
-    }
-
-    /// Returns `None` unless `descriptors` are as many as `iterate_descriptors` yields.
-    pub fn from_descriptors(descriptors: Vec<OwnedFd>) -> Option<Self> {
-        (descriptors.len() == FILE_COUNT).then(|| Self(descriptors.into_iter().map(File::from).collect()))
-    }
-
-    pub fn iterate_descriptors(&self) -> impl Iterator<Item = BorrowedFd<'_>> {
-        self.0.iter().map(File::as_fd)
-    }
-}
-
 /// Exclusive access to one key, whether or not its page is cached.
 pub(super) struct LockedSlot<'a> {
     key: &'a Key,
     hash: u64,
     set: &'a CacheSet,
     way: Option<usize>,
-    file: &'a File,
-    set_offset: u64,
-    admission_count: &'a AtomicU64,
+    set_index: usize,
+    server: &'a SharedServer,
     _guard: LockGuard<'a>,
 }
 
@@ -157,14 +123,14 @@ impl LockedSlot<'_> {
         self.way.is_some()
     }
 
-    fn get_file_offset(&self, way: usize) -> u64 {
-        self.set_offset + (way * PAGE_SIZE) as u64
+    fn locate_page(&self, way: usize) -> PageLocation<'_> {
+        self.server.locate_cached_page(self.set_index, way)
     }
 
     /// Returns false if the page is not cached. `page` is then unspecified.
     pub fn load_page(&mut self, page: &mut Page) -> bool {
         let Some(way) = self.way else { return false };
-        if self.file.read_exact_at(page, self.get_file_offset(way)).is_err()
+        if self.locate_page(way).read_page(page).is_err()
             || compute_crc32c(page) != self.set.checksums[way].load(Relaxed)
         {
             self.remove_page();
@@ -175,7 +141,7 @@ impl LockedSlot<'_> {
     pub fn store_page(&mut self, page: &Page) {
         let way = *self.way.get_or_insert_with(|| {
             let way = self.set.choose_victim();
-            self.admission_count.fetch_add(1, Relaxed);
+            self.server.get_header().pages.counters.admission_count.fetch_add(1, Relaxed);
             self.set.tags[way].store(compute_tag(self.hash), Relaxed);
             self.set.usages[way].store(1, Relaxed);
             self.set.read_counts[way].store(0, Relaxed);
@@ -186,7 +152,7 @@ impl LockedSlot<'_> {
         self.set.inner_ways.store(other_inner_ways | u32::from(is_inner_page(self.key, page)) << way, Relaxed);
         // Another backend can set a hint bit in `page` during the write. The next read then fetches the page again.
         self.set.checksums[way].store(compute_crc32c(page), Relaxed);
-        if self.file.write_all_at(page, self.get_file_offset(way)).is_err() {
+        if self.locate_page(way).write_page(page).is_err() {
             self.remove_page();
         }
     }
@@ -232,16 +198,7 @@ impl SharedServer {
         let guard = set.lock.acquire_guard(&self.get_header().closed)?;
         let is_match =
             |way: &usize| set.tags[*way].load(Relaxed) == compute_tag(hash) && set.get_key_words(*way) == words;
-        Ok(LockedSlot {
-            key,
-            hash,
-            set,
-            way: (0..WAY_COUNT).find(is_match),
-            file: &self.cache_files.0[set_index % FILE_COUNT],
-            set_offset: (set_index / FILE_COUNT) as u64 * CacheSet::BYTE_COUNT,
-            admission_count: &self.get_header().pages.counters.admission_count,
-            _guard: guard,
-        })
+        Ok(LockedSlot { key, hash, set, way: (0..WAY_COUNT).find(is_match), set_index, server: self, _guard: guard })
     }
 
     /// Calls `visit` for each cached page, under the lock of its set.

@@ -10,6 +10,7 @@
 //! page server read it. So a prefetch that races a write cannot bring back an old version.
 
 mod cache;
+mod cache_files;
 mod fetcher;
 mod hot_set;
 mod index_prefetch;
@@ -27,14 +28,15 @@ mod tests;
 
 use std::ops::Range;
 use std::sync::atomic::AtomicU64;
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 
 use branchline_postgres_format::{Page, PageHeader, RelationPath, Xid};
 use branchline_types::{Key, Lsn, PAGE_SIZE, RelationId, Result};
 use zerocopy::FromBytes;
 
-pub(crate) use self::cache::{CacheFiles, CacheSet};
+pub(crate) use self::cache::CacheSet;
 use self::cache::{LockedSlot, hash_words};
+pub(crate) use self::cache_files::CacheFiles;
 use self::fetcher::FetchedPage;
 pub use self::fetcher::ReadClass;
 pub use self::hot_set::{BufferedPage, HotPage, PageRanking};
@@ -88,6 +90,9 @@ pub(crate) struct PageState {
     pub min_lsn: AtomicLsn,
     /// Lower bounds for the pages of the relations with each hash, raised by creation and truncation.
     relation_lsns: [AtomicLsn; RELATION_LSN_COUNT],
+    /// The length of the prefix of each cache file that has huge pages.
+    mapped_file_bytes: AtomicU64,
+    truncation_count: AtomicU64,
     spill: spill::SpillState,
     counters: ReadCounters,
 }
@@ -220,6 +225,16 @@ impl SharedServer {
         blocks
             .into_iter()
             .try_for_each(|block| self.lock_slot(&Key::for_page(path.file, block)).map(|mut slot| slot.remove_page()))
+    }
+
+    /// Call it after a placeholder has shrunk.
+    pub fn record_truncation(&self) {
+        self.get_header().pages.truncation_count.fetch_add(1, SeqCst);
+    }
+
+    /// While the result stays the same, each placeholder has at least the size that it had after an earlier call.
+    pub fn get_truncation_count(&self) -> u64 {
+        self.get_header().pages.truncation_count.load(SeqCst)
     }
 
     /// Empties the page cache, which changes no result.

@@ -35,12 +35,11 @@ impl<B: Backend> DemandRead<'_, '_, B> {
     fn get_key(&self, index: usize) -> Key {
         Key { block: self.first_key.block + index as u32, ..self.first_key }
     }
-}
 
-impl<B: Backend> PageRequest for DemandRead<'_, '_, B> {
-    fn list_missing_pages(&mut self) -> Result<Vec<(Key, Lsn)>> {
+    /// Fills the pages at `indexes` that are local, and returns the others like `list_missing_pages`.
+    fn read_local_pages(&mut self, indexes: impl IntoIterator<Item = usize>) -> Result<Vec<(Key, Lsn)>> {
         let mut missing_pages = Vec::new();
-        for index in std::mem::take(&mut self.missing_indexes) {
+        for index in indexes {
             let key = self.get_key(index);
             if let Some(page) = self.staged_pages.take_page(&key)
                 && self.server.accept_page(&page, self.access, self.pages[index])?
@@ -57,6 +56,13 @@ impl<B: Backend> PageRequest for DemandRead<'_, '_, B> {
             self.backend.flush_wal(lsn);
         }
         Ok(missing_pages)
+    }
+}
+
+impl<B: Backend> PageRequest for DemandRead<'_, '_, B> {
+    fn list_missing_pages(&mut self) -> Result<Vec<(Key, Lsn)>> {
+        let indexes = std::mem::take(&mut self.missing_indexes);
+        self.read_local_pages(indexes)
     }
 
     fn accept_page(&mut self, page: &FetchedPage<'_>) -> Result<bool> {
@@ -134,9 +140,9 @@ impl<'a> PageReader<'a> {
             staged_pages: &mut self.staged_pages,
             first_key,
             pages,
-            missing_indexes: (0..page_count).collect(),
+            missing_indexes: Vec::new(),
         };
-        let miss_count = read.list_missing_pages()?.len();
+        let miss_count = read.read_local_pages(0..page_count)?.len();
         let counters = &server.get_header().pages.counters;
         counters.hit_count.fetch_add((page_count - miss_count) as u64, Relaxed);
         if miss_count > 0 {

@@ -453,3 +453,27 @@ fn scan_keeps_hot_pages_cached_and_discards_outdated_readahead() {
     server.evict_all_pages().unwrap();
     assert!(scan_page(&mut reader, 301) == build_page(lsn, 77));
 }
+
+#[test]
+fn pages_stay_current_while_the_mapped_prefix_of_the_cache_grows() {
+    use rand::prelude::*;
+    const CACHE_BYTES: u64 = 5 << 20;
+    let server = TestServer::start_with_cache(CACHE_BYTES, true);
+    let descriptors = server.iterate_descriptors().map(|descriptor| descriptor.try_clone_to_owned().unwrap());
+    let other_process = crate::SharedServer::open(server.directory.path(), descriptors.collect()).unwrap();
+    let (mut reader, backend) = (PageReader::new(&other_process), MockBackend::new(&server));
+    let mut random = StdRng::seed_from_u64(1);
+    let mut expected_pages = std::collections::BTreeMap::new();
+    for step in 0..4000 {
+        server.get_header().pages.mapped_file_bytes.store(u64::from(step) * 128, std::sync::atomic::Ordering::Relaxed);
+        let (block, lsn) = (random.random_range(0..800), backend.insert_record());
+        let page = build_page(lsn, step);
+        server.page_server.add_version(get_key(block), lsn, page);
+        server.write_page(&get_key(block), &page, &backend).unwrap();
+        expected_pages.insert(block, page);
+        let block = random.random_range(0..800);
+        let expected = expected_pages.get(&block).unwrap_or(&ZERO_PAGE);
+        assert!(read_page(&mut reader, block, &backend).unwrap() == *expected, "block={block} at step={step}");
+    }
+    assert!(server.get_statistics().hit_count > 2000);
+}

@@ -294,7 +294,11 @@ export_functions! {
 
     fn [truncate, truncate64] (path: *const c_char, length: off_t) -> c_int {
         let preparation = parse_data_path(path).map_or(Ok(()), |path| paths::discard_contents(path, length as u64));
-        continue_call(preparation, || shrink_file(path, length as u64, || syscall(libc::SYS_truncate, path, length)))
+        let result = continue_call(preparation, || shrink_file(path, length as u64, || syscall(libc::SYS_truncate, path, length)));
+        if let Some(server) = find_server() {
+            server.record_truncation();
+        }
+        result
     }
 
     fn [unlink] (path: *const c_char) -> c_int {

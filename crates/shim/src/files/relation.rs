@@ -35,6 +35,9 @@ pub fn ignore_advice_during<T>(operation: impl FnOnce() -> T) -> T {
 pub struct RelationFile {
     path: RelationPath,
     readahead: Readahead,
+    /// The file is a placeholder with at least `min_block_count` blocks while the server has `truncation_count`.
+    min_block_count: u32,
+    truncation_count: u64,
 }
 
 /// Returns the blocks of a byte range in a segment file.
@@ -64,7 +67,7 @@ pub fn discard_tail(path: RelationPath, status: &Stat, new_size: u64) -> CallRes
 
 impl RelationFile {
     pub fn new(path: RelationPath) -> Self {
-        Self { path, readahead: Readahead::default() }
+        Self { path, readahead: Readahead::default(), min_block_count: 0, truncation_count: 0 }
     }
 
     fn get_local_file(&self) -> LocalFile {
@@ -88,8 +91,20 @@ impl RelationFile {
         Ok((class != FileClass::Local).then(|| count_blocks(&status)))
     }
 
+    /// Like `inspect_file`, but it can return any block count from `needed_count` up to the actual one. That mostly needs
+    /// no system call, because a file whose blocks were read as a placeholder's stays a placeholder.
+    fn count_readable_blocks(&mut self, file: BorrowedFd, needed_count: u64) -> CallResult<Option<u32>> {
+        let truncation_count = get_server().get_truncation_count();
+        if truncation_count != self.truncation_count || u64::from(self.min_block_count) < needed_count {
+            let Some(block_count) = self.inspect_file(file, |block_count| block_count > 0)? else { return Ok(None) };
+            (self.min_block_count, self.truncation_count) = (block_count, truncation_count);
+        }
+        Ok(Some(self.min_block_count))
+    }
+
     pub fn read_pages(mut self, file: BorrowedFd, buffers: &mut [IoSliceMut], offset: u64) -> CallResult<usize> {
-        let Some(block_count) = self.inspect_file(file, |block_count| block_count > 0)? else {
+        let end_offset = offset.saturating_add(buffers.iter().map(|buffer| buffer.len() as u64).sum());
+        let Some(block_count) = self.count_readable_blocks(file, end_offset.div_ceil(PAGE_BYTES))? else {
             // PostgreSQL's descriptor is write-only, as the file was a placeholder when it was opened.
             let readable_file = fs::open(self.path.to_string(), OFlags::RDONLY | OFlags::CLOEXEC, Mode::empty())?;
             return get_server().read_local_pages(self.get_local_file(), readable_file.as_fd(), buffers, offset);
@@ -112,6 +127,8 @@ impl RelationFile {
             }
             let next_blocks = self.readahead.advance_past(blocks, reader.get_prefetch_limit());
             let access = self.readahead.classify_access();
+            let needed_count = if next_blocks.is_empty() { 0 } else { next_blocks.end.into() };
+            let block_count = self.count_readable_blocks(file, needed_count)?.unwrap_or(0);
             let next_keys = (next_blocks.start..next_blocks.end.min(block_count)).map(|block| self.get_key(block));
             let earlier_miss_count = reader.get_unpredicted_miss_count();
             reader.read_ahead(first_key, &mut pages, next_keys, access, &CurrentProcess)?;
@@ -192,6 +209,7 @@ impl RelationFile {
             FileClass::Local => super::truncate_local_file(self.get_local_file(), own_file.as_fd(), new_size)?,
             _ => fs::ftruncate(&own_file, new_size)?,
         }
+        get_server().record_truncation();
         Ok(own_file)
     }
 }
