@@ -10,7 +10,7 @@ use branchline_page_store::CleanupEffort;
 use branchline_rpc::RpcRouter;
 use branchline_rpc::calls::page_server::{
     CleanUpDatabase, EstimateLogicalSize, FlushDatabase, GetIngestStatus, GetLogicalSize, GetReplicaLsn, IngestStatus,
-    PreloadShard,
+    ListHotChunks, PreloadShard,
 };
 use branchline_types::{BranchId, DatabaseId, Error, ErrorKind, Lsn, PAGE_SIZE, Result, ShardId};
 use futures::future::{join_all, try_join_all};
@@ -18,7 +18,7 @@ use futures::future::{join_all, try_join_all};
 use crate::attachment::Attachments;
 use crate::maintenance::visit_branches;
 use crate::manifest_versions::ListManifestVersions;
-use crate::preload::preload_shard;
+use crate::preload::{list_hot_chunks, preload_hot_chunks, preload_shard};
 use crate::state::document::VersionedDocument;
 use crate::state::relations::Relations;
 
@@ -38,6 +38,9 @@ pub fn build_routes(attachments: Arc<Attachments>) -> Router {
         .add_handler(|attachments, EstimateLogicalSize { branch }| estimate_logical_size(attachments, branch))
         .add_handler(|attachments, GetIngestStatus { branch }| get_ingest_status(attachments, branch))
         .add_handler(|attachments, GetReplicaLsn { branch }| get_replica_lsn(attachments, branch))
+        .add_handler(|attachments: Arc<Attachments>, call: ListHotChunks| {
+            list_hot_chunks(attachments.node.clone(), call)
+        })
         .add_handler(|attachments, PreloadShard { database, shard }| {
             preload_foreign_shard(attachments, database, shard)
         })
@@ -106,6 +109,7 @@ async fn preload_foreign_shard(attachments: Arc<Attachments>, database: Database
     let map = attachments.node.context.metadata.get_required::<ShardMapRecord>(&database).await?.value;
     let shard = map.shards.into_iter().find(|shard| shard.id == id);
     let shard = shard.ok_or_else(|| Error::not_found(format!("database {database} has no shard {id}")))?;
+    preload_hot_chunks(&attachments.node, &[(database, shard.clone())]).await;
     preload_shard(&attachments.node, database, shard).await;
     Ok(())
 }

@@ -1,12 +1,13 @@
-//! Loads a shard's recent layers into the disk cache, before a planned move and after every attachment.
+//! Loads a shard's hot chunks and recent layers into the disk cache, before a planned move and after every attachment.
 
-use std::collections::HashSet;
+use std::collections::{BTreeMap, HashSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use branchline_metadata::records::Shard;
-use branchline_page_store::ManifestRegistry;
-use branchline_types::{BranchId, DatabaseId, ErrorKind};
+use branchline_page_store::{ChunkList, ManifestRegistry};
+use branchline_rpc::calls::page_server::ListHotChunks;
+use branchline_types::{BranchId, DatabaseId, Error, ErrorKind, Result};
 
 use crate::Node;
 use crate::registry::EtcdRegistry;
@@ -16,6 +17,7 @@ use crate::shard::AttachedShard;
 const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(3);
 /// The shard's replica on this node answers the reads for at most this long.
 const MAX_REPLICA_OVERLAP: Duration = Duration::from_secs(60);
+const LISTING_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Reads wait for ingest, so the WAL gets the link first. The shard then takes over from its replica, if it has one.
 pub async fn preload_attached_shard(shard: Arc<AttachedShard>) {
@@ -55,6 +57,29 @@ pub fn list_lineages(node: &Node, branches: Vec<BranchId>) -> Vec<BranchId> {
 pub fn count_own_shards(node: &Node) -> usize {
     let maps = node.shard_maps.list_records(&());
     maps.iter().flat_map(|map| &map.shards).filter(|shard| shard.node == node.context.name).count()
+}
+
+pub async fn list_hot_chunks(node: Arc<Node>, ListHotChunks { shards, max_bytes }: ListHotChunks) -> Result<ChunkList> {
+    let list_chunks = move || node.store.list_hot_chunks(&shards.into_iter().collect(), max_bytes);
+    tokio::task::spawn_blocking(list_chunks).await.map_err(Error::unavailable)
+}
+
+/// Caches what the owners of `shards` read most, in up to half of each shard's share. Each owner gets one request.
+pub async fn preload_hot_chunks(node: &Node, shards: &[(DatabaseId, Shard)]) {
+    let share_bytes = node.store.get_disk_cache_bytes() / (count_own_shards(node) + shards.len()).max(1) as u64;
+    let mut calls = BTreeMap::new();
+    for (database, shard) in shards.iter().filter(|_| share_bytes > 0) {
+        let call = calls.entry(&shard.node).or_insert(ListHotChunks { shards: Vec::new(), max_bytes: 0 });
+        call.shards.extend(shard.split_from.iter().chain([&shard.id]).map(|&id| (*database, id)));
+        call.max_bytes += share_bytes / 2;
+    }
+    for (name, call) in calls {
+        let Some(owner) = node.log.get_nodes().get_record(name) else { continue };
+        match node.context.rpc.send_call(&owner.control_address, &call, LISTING_TIMEOUT).await {
+            Ok(chunks) => node.store.preload_chunks(chunks).await,
+            Err(error) => tracing::debug!(owner = %name, %error, "a page server did not list its hot chunks"),
+        }
+    }
 }
 
 /// Covers the branches that have a writer, and their ancestors, within this shard's share of the cache. Returns

@@ -16,11 +16,12 @@ use tokio::sync::watch;
 use tokio::time::timeout;
 
 use crate::Node;
-use crate::preload::{count_own_shards, list_lineages};
+use crate::preload::{count_own_shards, list_lineages, preload_hot_chunks};
 use crate::registry::EtcdRegistry;
 use crate::shard::AttachedShard;
 
 const REFRESH_INTERVAL: Duration = Duration::from_secs(5);
+const HOT_CHUNK_INTERVAL: Duration = Duration::from_secs(30);
 
 /// Each with the owner's manifest version from before its last complete refresh.
 type Mirrors = HashMap<(BranchId, ShardId), (LayerMirror, Option<u64>)>;
@@ -144,7 +145,15 @@ pub async fn follow_secondary_shards(node: Arc<Node>) -> Infallible {
             mirrors = refresh_mirrors(&node, shards, mirrors).await;
         }
     };
+    let mirror_hot_chunks = async {
+        loop {
+            tokio::time::sleep(HOT_CHUNK_INTERVAL).await;
+            let shards = sender.borrow().clone();
+            preload_hot_chunks(&node, &shards).await;
+        }
+    };
     tokio::select! {
+        never = mirror_hot_chunks => never,
         never = list_shards => never,
         never = mirror_shards => never,
     }

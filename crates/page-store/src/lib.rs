@@ -88,6 +88,7 @@ pub use priority::lower_thread_priority;
 pub use read::{CachedReader, ReadClass};
 pub use registry::{ManifestPointer, ManifestRegistry};
 pub use shard::Shard;
+pub use storage::ChunkList;
 pub use store::PageStore;
 pub use value::{CachedRead, Materializer, Value, ValueKind, Version};
 pub use verification::verify_manifests;

@@ -21,6 +21,7 @@ mod default_branch;
 mod demo;
 mod dependencies;
 mod deployment;
+mod disk_cache;
 mod drivers;
 mod durability;
 mod durable_slots;

@@ -20,6 +20,7 @@ use crate::storage::{Extent, LayerSection, Storage};
 /// they do not fit in the cache.
 pub(super) struct SectionSet<T> {
     fills_cache: bool,
+    class: ReadClass,
     missing: Vec<Extent>,
     fetched: Option<HashMap<SectionAddress, Arc<T>>>,
     /// Without `fills_cache`, the last section that was read from each layer. Ascending keys never need an earlier one.
@@ -27,12 +28,15 @@ pub(super) struct SectionSet<T> {
 }
 
 impl<T: LayerSection> SectionSet<T> {
-    fn new(fills_cache: bool) -> Self {
-        Self { fills_cache, missing: Vec::new(), fetched: None, last_sections: Vec::new() }
+    fn new(fills_cache: bool, class: ReadClass) -> Self {
+        Self { fills_cache, class, missing: Vec::new(), fetched: None, last_sections: Vec::new() }
     }
 
     #[inline]
     pub fn find_section(&mut self, storage: &Storage, extent: Extent) -> Option<Arc<T>> {
+        if self.class == ReadClass::Demand {
+            storage.hot_chunks.record_read(&extent);
+        }
         let fetched = self.fetched.as_ref().and_then(|fetched| fetched.get(&extent.get_address()).cloned());
         let section = fetched.or_else(|| match self.fills_cache {
             true => storage.get_cached_section(&extent),
@@ -103,12 +107,12 @@ fn insert_run(runs: &mut Vec<Arc<Run>>, run: &Arc<Run>) {
 
 impl Fetches {
     pub fn new(class: ReadClass) -> Self {
-        let blocks = SectionSet::new(class == ReadClass::Demand);
+        let blocks = SectionSet::new(class == ReadClass::Demand, class);
         Self {
             class,
             runs: Vec::new(),
             unloaded_runs: Vec::new(),
-            indexes: SectionSet::new(true),
+            indexes: SectionSet::new(true, class),
             index_copies: None,
             is_readahead: false,
             blocks,

@@ -2,7 +2,9 @@
 
 mod disk_cache;
 mod fetch;
+mod hot_chunks;
 mod memory_cache;
+mod slot_labels;
 mod spool;
 
 use std::collections::{BTreeSet, HashSet};
@@ -22,6 +24,8 @@ use tokio::runtime::Handle;
 pub(crate) use self::disk_cache::CHUNK_BYTES;
 use self::disk_cache::DiskCache;
 use self::fetch::{ChunkReads, MAX_BACKGROUND_CHUNKS, MAX_URGENT_CHUNKS};
+pub use self::hot_chunks::ChunkList;
+use self::hot_chunks::HotChunks;
 pub(crate) use self::memory_cache::{LayerSection, Weighted};
 use self::memory_cache::{MemoryCache, create_memory_cache};
 pub(crate) use self::spool::SpooledObject;
@@ -69,6 +73,7 @@ pub(crate) struct Storage {
     blocks: MemoryCache<SectionAddress, Block>,
     pub values: MemoryCache<ValueKey, CachedValue>,
     disk_cache: DiskCache,
+    pub hot_chunks: HotChunks,
     pub spool: Arc<Spool>,
     /// The identifiers of objects that were missing or failed verification, until a repair finds them intact.
     pub suspect_objects: quick_cache::sync::Cache<u128, ()>,
@@ -93,7 +98,8 @@ impl Storage {
             indexes: create_memory_cache(memory_bytes / 4),
             blocks: create_memory_cache(memory_bytes / 8 * 3),
             values: create_memory_cache(memory_bytes / 8 * 3),
-            disk_cache: DiskCache::create_cache(cache_directory, config.disk_cache_mb.saturating_mul(MEGABYTE))?,
+            disk_cache: DiskCache::open_cache(cache_directory, config.disk_cache_mb.saturating_mul(MEGABYTE))?,
+            hot_chunks: HotChunks::new(config.disk_cache_mb.saturating_mul(MEGABYTE)),
             spool: Spool::create_spool(cache_directory, config.spool_mb.map(|size| size.saturating_mul(MEGABYTE)))?,
             suspect_objects: quick_cache::sync::Cache::new(MAX_SUSPECT_OBJECTS),
             object_directory: None,

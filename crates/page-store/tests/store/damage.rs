@@ -212,10 +212,12 @@ async fn a_damaged_manifest_is_replaced_by_its_copy() {
     }
 }
 
-/// The cache file has no name, so only its descriptor leads to it.
+/// Returns the path of the file's descriptor.
 fn find_cache_file(node: &Node) -> PathBuf {
     let mut descriptors = std::fs::read_dir("/proc/self/fd").unwrap().map(|entry| entry.unwrap().path());
-    descriptors.find(|path| path.read_link().is_ok_and(|target| target.starts_with(node.directory.path()))).unwrap()
+    descriptors
+        .find(|path| path.read_link().is_ok_and(|target| target == node.directory.path().join("chunks")))
+        .unwrap()
 }
 
 #[tokio::test]

@@ -28,13 +28,21 @@ pub struct FlushDatabase {
 }
 define_call!(FlushDatabase => ());
 
-/// Copies the recent layers of a shard that another server owns to this server's cache, as far as they fit.
+/// Copies the hot chunks and recent layers of a shard that another server owns to this server's cache, as far as they fit.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct PreloadShard {
     pub database: DatabaseId,
     pub shard: ShardId,
 }
 define_call!(PreloadShard => ());
+
+/// Returns the indexes of the chunks that the server reads most, by the path of each layer that one of `shards` wrote.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct ListHotChunks {
+    pub shards: Vec<(DatabaseId, ShardId)>,
+    pub max_bytes: u64,
+}
+define_call!(ListHotChunks => std::collections::BTreeMap<String, Vec<u32>>);
 
 /// Flushes and compacts every branch, and deletes all that the horizons and pins allow.
 #[derive(Debug, Serialize, Deserialize)]
