@@ -12,6 +12,13 @@ start_cluster() {
   "$BRANCHLINE" cluster up "$@" &>/dev/null
 }
 
+# Like start_cluster, with the TLS and the round trips of separate hosts. LINK_DELAY=none leaves out the link emulator.
+start_networked_cluster() {
+  local link_arguments=(--link-delay "${LINK_DELAY:-500us}")
+  [[ ${LINK_DELAY:-} != none ]] || link_arguments=()
+  start_cluster --tls "${link_arguments[@]}" "$@"
+}
+
 # Arguments are the name, the size, and then those of `database create`.
 load_database() {
   "$BRANCHLINE" database create "$1" "${@:3}" &>/dev/null

@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # Reports the median latency of index scans at random keys, with a cache of CACHE_MB for 400 MB of data. Each query runs in
 # turns on a direct connection, on one without index prefetch, and on stock PostgreSQL, whose misses the operating
-# system's cache serves. Arguments are those of `cluster up`, such as `--link-delay 4ms`. QUERIES is a pattern of labels.
+# system's cache serves. Arguments are those of `cluster up`. LINK_DELAY is the round trip, and QUERIES a pattern of labels.
 set -euo pipefail
 cache_mb=${CACHE_MB:-50}
 [[ -v BRANCHLINE_BENCH_BASELINE_URI ]] ||
@@ -11,7 +11,7 @@ source "$(dirname "$0")/common.sh"
 # shellcheck source=benchmarks/stock.sh
 source "$(dirname "$0")/stock.sh"
 
-start_cluster "$@"
+start_networked_cluster "$@"
 "$BRANCHLINE" database create shop --cache-size "${cache_mb}MB" &>/dev/null
 add_clients_to_path shop
 # The URI's options would override PGOPTIONS.

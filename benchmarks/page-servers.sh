@@ -10,7 +10,7 @@ measure_event() {
   run_orders small-cache --duration "$duration" --readers 8 --read-rate 4000 --event "$2" | grep -E 'writes|reads|errors'
 }
 
-start_cluster --object-latency s3
+start_networked_cluster --object-latency s3
 load_database cached 500MB
 pids=("$(get_node_pid page-server-1)" "$(get_node_pid page-server-2)" "$(get_node_pid page-server-3)")
 "$BRANCHLINE" gc cached &>/dev/null

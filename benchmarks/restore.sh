@@ -7,7 +7,8 @@
 #   latencies         the time to resolve a target to an LSN, and the first read of a hot page
 #
 # SIZE is also the size of the hot set, if it fits in three quarters of CACHE_SIZE. LINK_DELAY and LINK_BANDWIDTH emulate a
-# network. SCALED_SIZE=300GB slows the link until SIZE takes as long as that hot set does at LINK_BANDWIDTH, which is then
+# network, by default with round trips of 0.5 ms; LINK_DELAY=none leaves out the emulator.
+# SCALED_SIZE=300GB slows the link until SIZE takes as long as that hot set does at LINK_BANDWIDTH, which is then
 # 400MB by default. Arguments are those of `cluster up`: with `--set page_server.disk_cache_mb=256`, the target's layers
 # are only in the object store.
 # shellcheck source=benchmarks/common.sh
@@ -18,7 +19,8 @@ write_rate=${WRITE_RATE:-12000}
 read_rate=${READ_RATE:-3000}
 # Covers the warming and 10 s at full speed.
 recovery_seconds=20
-link_arguments=(${LINK_DELAY:+--link-delay "$LINK_DELAY"})
+link_arguments=(--link-delay "${LINK_DELAY:-500us}")
+[[ ${LINK_DELAY:-} != none ]] || link_arguments=()
 
 parse_megabytes() {
   numfmt --from=iec --to-unit=Mi "${1%B}"
@@ -112,7 +114,7 @@ time_hot_pages() {
   "$BRANCHLINE" branch delete shop/hot &>/dev/null
 }
 
-start_cluster --object-latency s3 ${link_arguments:+--link-delay 0s} "$@"
+start_cluster --tls --object-latency s3 ${link_arguments:+--link-delay 0s} "$@"
 load_database shop "$size" --cache-size "${CACHE_SIZE:-6GB}"
 ((${#link_arguments[@]} == 0)) || { settle_storage shop && start_cluster "${link_arguments[@]}"; }
 for case_name in ${CASES:-restore lost-page-server failover latencies}; do

@@ -9,7 +9,7 @@ scale=${SCALE:-100}
 # pgbench's tables and indexes take about 15 MB for each unit of scale.
 data_mb=$((scale * 15))
 
-start_cluster "$@"
+start_networked_cluster "$@"
 "$BRANCHLINE" database create cached --cache-size $((data_mb * 6))MB &>/dev/null
 "$BRANCHLINE" database create small --cache-size $((data_mb / 8))MB &>/dev/null
 add_clients_to_path cached

@@ -52,3 +52,19 @@ spread over copying and the kernel's page allocation, with no single cause.
 A server checked its hot set only after 1,024 further accesses. If a check fell near the end of a bulk load, and the server then
 stayed idle, the last pages were never published. On an overloaded machine, `corrupt_local_versions_change_no_page_and_are_rebuilt`
 timed out with a hot set that stayed at 2,841 pages. A check that follows 1,024 accesses is now repeated once after any further access.
+
+## Restores that loaded a fraction of the cache
+
+One restore loaded 11,700 of its parent's 135,000 cached pages, and another 3,072 of 54,800. There were three causes.
+
+|Cause|Rule now|
+|---|---|
+|Thinning kept the first list of each time bucket. After a burst that is the list of a nearly empty cache, and the complete one, which had stayed current for hours, was deleted|It keeps the last of each bucket. A seeded test compares every target with the unthinned history|
+|A time resolves to the LSN of the last commit. Lists that followed it had higher LSNs, because PostgreSQL also logs without commits|A list also precedes the target if it was published by the target time. A skewed clock of the object store only selects a neighboring list|
+|Checks backed off to 32 s while the cache was stable, and slept through its next change|A check is due once the pages that entered the cache reach 5% of the list|
+
+Naming lists by the last commit's LSN would also fix the second. But on an idle database, the list of a long mistaken
+statement would then replace the one before it.
+
+B-tree pages above the leaves, and visibility maps, rank first. Counts of use do not find them: they stay in shared buffers,
+where a quarter of the memory can have the same maximum count.
