@@ -9,6 +9,9 @@ use rustls::{ClientConnection, Connection, ServerConnection};
 use crate::NodeTls;
 use crate::tls::{ClientTls, parse_server_name};
 
+/// rustls allocates each record. One at a time, they reuse memory that is in the CPU's cache.
+const MAX_RECORD_BYTES: usize = 16 << 10;
+
 /// Both halves of a connection share it. No system call happens under its lock, so neither half waits for the other's I/O.
 #[derive(Clone)]
 pub(crate) struct TlsSession(Arc<Mutex<Connection>>);
@@ -65,12 +68,17 @@ impl TlsSession {
     }
 
     /// Also appends the handshake messages, alerts and key updates that are due, even if the session has failed.
-    pub fn encrypt_bytes(&self, plaintext: &[u8], ciphertext: &mut Vec<u8>) -> Result<()> {
+    pub fn encrypt_bytes(&self, mut plaintext: &[u8], ciphertext: &mut Vec<u8>) -> Result<()> {
         let mut connection = self.lock_connection();
-        let result = connection.writer().write_all(plaintext).map_err(convert_error);
-        while connection.wants_write() {
-            connection.write_tls(ciphertext).expect("a vector accepts writes");
+        loop {
+            let chunk = plaintext.split_off(..plaintext.len().min(MAX_RECORD_BYTES)).expect("the range is in bounds");
+            let result = connection.writer().write_all(chunk).map_err(convert_error);
+            while connection.wants_write() {
+                connection.write_tls(ciphertext).expect("a vector accepts writes");
+            }
+            if result.is_err() || plaintext.is_empty() {
+                return result;
+            }
         }
-        result
     }
 }
