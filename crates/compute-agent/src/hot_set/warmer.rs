@@ -142,18 +142,6 @@ impl Warmer {
         let options = StreamOptions { class: ReadClass::Demand, min_stream_count: 1, max_pages_per_second: None };
         tokio::task::spawn_blocking(move || load_pages(&catalog_server, &catalog_keys, options, None, drop));
 
-        // An experiment: the queues are in use while the file `batch-misses` exists in the temporary directory.
-        for queue_index in (0..branchline_compute_shared::MISS_QUEUE_COUNT).flat_map(|index| [index; 2]) {
-            let server = server.clone();
-            std::thread::spawn(move || server.serve_miss_queue(queue_index));
-        }
-        let weak_server = Arc::downgrade(&server);
-        std::thread::spawn(move || {
-            let path = std::env::temp_dir().join("batch-misses");
-            while weak_server.upgrade().map(|server| server.enable_miss_queues(path.exists())).is_some() {
-                std::thread::sleep(Duration::from_millis(200));
-            }
-        });
         let progress = watch::Sender::new(WarmingProgress::default());
         let task_progress = progress.clone();
         let context = service.context.clone();

@@ -18,7 +18,6 @@ mod last_written;
 mod loader;
 mod local_source;
 mod local_state;
-mod miss_queue;
 mod readahead;
 mod reader;
 mod retry;
@@ -45,7 +44,6 @@ pub use self::index_prefetch::{IndexPrefetcher, IndexScan, ScanPage, ScanStep};
 pub(crate) use self::last_written::WriteRecord;
 pub use self::loader::{LoadBatch, PageLoader};
 use self::local_state::{LocalState, extract_local_state};
-pub use self::miss_queue::MISS_QUEUE_COUNT;
 pub use self::readahead::Readahead;
 pub use self::reader::PageReader;
 pub(crate) use self::spill::{LastSpillFile, SPILL_DIRECTORY_NAME};
@@ -95,7 +93,6 @@ pub(crate) struct PageState {
     /// The length of the prefix of each cache file that has huge pages.
     mapped_file_bytes: AtomicU64,
     truncation_count: AtomicU64,
-    miss_queues: miss_queue::MissQueues,
     spill: spill::SpillState,
     counters: ReadCounters,
 }

@@ -148,9 +148,6 @@ impl<'a> PageReader<'a> {
         if miss_count > 0 {
             counters.miss_count.fetch_add(miss_count as u64, Relaxed);
             self.unpredicted_miss_count += u64::from(predicted_access.is_none());
-            if page_count == 1 && !self.fetcher.is_pending(&first_key) {
-                server.wait_for_batched_fetch(&first_key)?;
-            }
             fetch_requested_pages(&mut self.fetcher, &mut read, || backend.is_cancelled())?;
         }
         // A scan reads ahead, so it gains little from warming.
