@@ -79,7 +79,7 @@ impl Node {
 
 /// Returns only on failure.
 pub async fn run_service(context: NodeContext, listeners: Listeners, config: Config) -> Result<()> {
-    let threads = serve::ConnectionThreads::new(config.memory_cache_mb);
+    let threads = serve::ConnectionThreads::new(config.memory_cache_mb)?;
     let store = PageStore::open(config, &context.data_directory.join("cache"), context.objects.clone())?;
     let claim = context.claim_name().await?;
     let unfenced_maps = retry_while_unavailable(|| attachment::take_new_generations(&context)).await?;

@@ -6,6 +6,7 @@
 
 mod page_read;
 mod reply_queue;
+mod shared_threads;
 mod start_state;
 mod thread_pool;
 mod threads;

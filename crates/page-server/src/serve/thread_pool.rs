@@ -1,7 +1,7 @@
 //! A bounded pool for short blocking jobs. Tokio's pool grows to hundreds of threads on a busy host even if few jobs run
 //! at once, because it starts a thread whenever the last job's thread has not yet been scheduled to report itself idle.
 
-use std::sync::mpsc;
+use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
 use branchline_types::{Error, Result};
@@ -16,9 +16,9 @@ const MAX_JOB_DURATION: Duration = Duration::from_millis(200);
 type Job = Box<dyn FnOnce() + Send>;
 
 pub struct ThreadPool {
-    permits: Semaphore,
+    permits: Arc<Semaphore>,
     /// A thread exits when its sender is dropped.
-    idle_threads: Mutex<Vec<mpsc::Sender<Job>>>,
+    idle_threads: Arc<Mutex<Vec<mpsc::Sender<Job>>>>,
 }
 
 fn start_thread(name: &str) -> Result<mpsc::Sender<Job>> {
@@ -50,18 +50,27 @@ pub async fn run_on_new_thread<T: Send + 'static>(job: impl FnOnce() -> Result<T
 impl ThreadPool {
     pub fn new() -> Self {
         let core_count = std::thread::available_parallelism().map_or(1, usize::from);
-        Self { permits: Semaphore::new(core_count.max(MIN_THREADS)), idle_threads: Mutex::default() }
+        Self { permits: Arc::new(Semaphore::new(core_count.max(MIN_THREADS))), idle_threads: Arc::default() }
     }
 
     pub async fn run_job<T: Send + 'static>(&self, job: impl FnOnce() -> Result<T> + Send + 'static) -> Result<T> {
-        let permit = self.permits.acquire().await.expect("the semaphore is never closed");
+        let (sender, receiver) = oneshot::channel();
+        self.run_detached_job(move || drop(sender.send(job()))).await?;
+        receiver.await.map_err(Error::internal)?
+    }
+
+    /// Returns when `job` has ended or its thread has left the pool. A started job keeps its permit if the caller is cancelled.
+    pub async fn run_detached_job(&self, job: impl FnOnce() + Send + 'static) -> Result<()> {
+        let permit = self.permits.clone().acquire_owned().await.expect("the semaphore is never closed");
         let idle_thread = self.idle_threads.lock().pop();
         let thread = idle_thread.map_or_else(|| start_thread("pooled-reads"), Ok)?;
-        let mut receiver = submit_job(&thread, job);
-        if let Ok(result) = tokio::time::timeout(MAX_JOB_DURATION, &mut receiver).await {
-            return result.inspect(|_| self.idle_threads.lock().push(thread)).map_err(Error::internal)?;
-        }
-        drop((thread, permit));
-        receiver.await.map_err(Error::internal)?
+        let idle_threads = self.idle_threads.clone();
+        let task = tokio::spawn(async move {
+            if let Ok(Ok(())) = tokio::time::timeout(MAX_JOB_DURATION, submit_job(&thread, job)).await {
+                idle_threads.lock().push(thread);
+            }
+            drop(permit);
+        });
+        task.await.map_err(Error::unavailable)
     }
 }

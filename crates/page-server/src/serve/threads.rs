@@ -1,7 +1,7 @@
 //! Assigns threads to data connections.
 //!
 //! A thread costs 1 to 4 MB: its allocator heap, its compressor and its buffers. So only a bounded number of connections
-//! have a dedicated one. The others wait in the runtime, and use a pool thread for each request. An idle connection
+//! have a dedicated one. The others use [`SharedThreads`]. An idle connection
 //! releases its thread when none is left, so the dedicated threads go to the busy connections.
 
 use std::convert::Infallible;
@@ -17,6 +17,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::timeout;
 
 use super::page_read::PageBatch;
+use super::shared_threads::SharedThreads;
 use super::thread_pool::{ThreadPool, run_on_new_thread};
 use super::{DataConnection, WRITE_TIMEOUT};
 use crate::attachment::Attachments;
@@ -27,14 +28,16 @@ const MAX_DEDICATED_THREADS: u64 = 2048;
 
 pub struct ConnectionThreads {
     dedicated_permits: Arc<Semaphore>,
+    shared: Arc<SharedThreads>,
     pub(super) pool: ThreadPool,
 }
 
 impl ConnectionThreads {
-    pub fn new(memory_cache_mb: u64) -> Self {
+    pub fn new(memory_cache_mb: u64) -> Result<Self> {
         let dedicated_count =
             (memory_cache_mb / CACHE_MB_PER_DEDICATED_THREAD).clamp(MIN_DEDICATED_THREADS, MAX_DEDICATED_THREADS);
-        Self { dedicated_permits: Arc::new(Semaphore::new(dedicated_count as usize)), pool: ThreadPool::new() }
+        let dedicated_permits = Arc::new(Semaphore::new(dedicated_count as usize));
+        Ok(Self { shared: SharedThreads::new(dedicated_permits.clone())?, dedicated_permits, pool: ThreadPool::new() })
     }
 }
 
@@ -52,32 +55,26 @@ pub(super) async fn serve_connection(attachments: &Arc<Attachments>, socket: Tcp
     };
     let mut connection = run_on_new_thread(run_handshake).await?;
     loop {
+        connection = threads.shared.serve_connection(connection).await?;
         while connection.replies.has_unsent_remainder {
-            let readiness = timeout(WRITE_TIMEOUT, wait_until_ready(&connection.socket, Interest::WRITABLE)).await;
+            let readiness = timeout(WRITE_TIMEOUT, wait_until_writable(&connection.socket)).await;
             readiness.map_err(|_| Error::unavailable("the write timeout expired"))??;
             connection = threads.pool.run_job(move || connection.replies.send_remainder().map(|()| connection)).await?;
         }
-        if !connection.reader.has_frame() {
-            wait_until_ready(&connection.socket, Interest::READABLE).await?;
-        }
         let permit = threads.dedicated_permits.clone().try_acquire_owned().ok();
-        // A pool thread could not return from the low priority of background reads. Computes bound those connections.
-        connection = match permit.is_some() || connection.has_low_priority {
-            true => run_on_new_thread(move || serve_until_idle(connection, permit)).await?,
-            false => {
-                let serve_request = move || connection.serve_request(&mut PageBatch::default()).map(|_| connection);
-                threads.pool.run_job(serve_request).await?
-            }
-        };
+        // A shared thread could not return from a low priority. Computes bound those connections.
+        if permit.is_some() || connection.has_low_priority {
+            connection = run_on_new_thread(move || serve_until_idle(connection, permit)).await?;
+        }
     }
 }
 
 /// The socket is registered only for this wait, or every request to a dedicated thread would also wake the runtime.
 #[expect(unsafe_code, reason = "Tokio has no safe way to wait for a socket that is in blocking mode")]
-async fn wait_until_ready(socket: &TcpStream, interest: Interest) -> std::io::Result<()> {
+async fn wait_until_writable(socket: &TcpStream) -> std::io::Result<()> {
     // SAFETY: The borrow keeps the descriptor open and unchanged until the registration is dropped.
-    let registration = unsafe { AsyncFd::register_with_interest(socket.as_fd(), interest) }?;
-    registration.ready(interest).await.map(drop)
+    let registration = unsafe { AsyncFd::register_with_interest(socket.as_fd(), Interest::WRITABLE) }?;
+    registration.writable().await.map(drop)
 }
 
 fn serve_until_idle(mut connection: DataConnection, permit: Option<OwnedSemaphorePermit>) -> Result<DataConnection> {

@@ -234,3 +234,21 @@ fn pooled_connection_delivers_more_than_its_socket_holds() {
         (0..REQUEST_COUNT).for_each(|_| assert_eq!(receive_marker(connection), Ok(Some(7))));
     }
 }
+
+#[test]
+fn clients_that_block_shared_threads_do_not_stop_other_reads() {
+    let storage = Storage::start(1);
+    let mut images = ImageWriter::start_root(&storage);
+    let lsn = images.commit_images(0..1, 7).lsn;
+    let uncommitted_lsn = images.append_images(0..1, 8).lsn;
+    // These take the 32 dedicated threads, and then block at least as many shared ones.
+    let mut connections: Vec<_> = (0..66).map(|_| connect_to_first_shard(&storage)).collect();
+    for connection in &mut connections {
+        for _ in 0..=branchline_page_protocol::MAX_PENDING_REQUESTS {
+            connection.send_read(build_request(ROOT, uncommitted_lsn, uncommitted_lsn, 0)).unwrap();
+        }
+    }
+    assert_eq!(read_markers(&storage, ROOT, lsn, 1), Ok(vec![7]));
+    images.commit_images(0..0, 8);
+    connections.iter_mut().for_each(|connection| assert_eq!(receive_marker(connection), Ok(Some(8))));
+}
