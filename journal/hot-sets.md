@@ -66,5 +66,6 @@ One restore loaded 11,700 of its parent's 135,000 cached pages, and another 3,07
 Naming lists by the last commit's LSN would also fix the second. But on an idle database, the list of a long mistaken
 statement would then replace the one before it.
 
-B-tree pages above the leaves, and visibility maps, rank first. Counts of use do not find them: they stay in shared buffers,
-where a quarter of the memory can have the same maximum count.
+B-tree pages above the leaves, and visibility maps, rank first. The page cache records that property when it stores a
+page. One that is left only in shared buffers ranks by its count there. Inspecting the buffers too would touch all of their
+memory every few seconds.

@@ -48,18 +48,11 @@ fn read_without_symlinks(path: &Path) -> io::Result<Vec<u8>> {
 pub struct BufferedPage {
     key: KeyWords,
     usage_count: u32,
-    is_inner: u32,
 }
 
 impl BufferedPage {
     pub fn new(key: &Key, usage_count: u32) -> Self {
-        Self { key: encode_key(key), usage_count, is_inner: 0 }
-    }
-
-    /// Ranks the buffer first if `page` is an inner page. A torn copy of the buffer only affects the ranking.
-    pub fn with_contents(self, page: &Page) -> Self {
-        let is_inner = is_inner_page(&decode_key(self.key), page);
-        Self { is_inner: is_inner.into(), ..self }
+        Self { key: encode_key(key), usage_count }
     }
 
     /// A buffer that was used once ranks with a page that the cache served once, and any other above all cached pages.
@@ -194,7 +187,7 @@ impl SharedServer {
         let mut ranking = PageRanking::default();
         for bytes in buffer_list.chunks_exact(size_of::<BufferedPage>()) {
             let buffer = BufferedPage::read_from_bytes(bytes).expect("the chunk has the size of the type");
-            ranking.add_page(decode_key(buffer.key), buffer.compute_score(), 0, buffer.is_inner != 0);
+            ranking.add_page(decode_key(buffer.key), buffer.compute_score(), 0, false);
         }
         self.visit_usages(|key, usage, read_count, is_inner| ranking.add_page(key, usage, read_count, is_inner))?;
         ranking.forks.values_mut().for_each(rank_fork);

@@ -423,11 +423,8 @@ fn hot_set_ranks_inner_index_pages_above_busier_leaves() {
     for (block, level) in [(1, 0), (2, 1)] {
         server.write_page(&get_key(block), &build_index_page(level), &backend).unwrap();
     }
-    let buffers = [(3, 5, 0), (4, 0, 2)].map(|(block, usage_count, level)| {
-        BufferedPage::new(&get_key(block), usage_count).with_contents(&build_index_page(level))
-    });
-    server.save_buffer_list(&buffers).unwrap();
-    assert_eq!(list_hot_keys(&server, 10), [2, 4, 3, 1].map(get_key));
+    server.save_buffer_list(&[BufferedPage::new(&get_key(2), 1), BufferedPage::new(&get_key(3), 5)]).unwrap();
+    assert_eq!(list_hot_keys(&server, 10), [2, 3, 1].map(get_key));
 }
 
 #[test]
