@@ -28,6 +28,11 @@ destroy_cluster() {
   "$BRANCHLINE" cluster down --destroy &>/dev/null || true
 }
 
+# The argument is a branch. It fails if no server runs, because clients would take an empty URI for their default server.
+get_direct_uri() {
+  get_compute "$1" direct_uri | grep '^postgres'
+}
+
 # The argument is a URI.
 load_table() {
   psql -Xq --set=ON_ERROR_STOP=1 --set=page_count=$((size_mb * 128)) --file "$setup_file" "$1"
@@ -37,7 +42,8 @@ prepare_cluster() {
   start_networked_cluster --object-latency s3
   "$BRANCHLINE" database create shop --cache-size 32MB --set max_connections=400 &>/dev/null
   add_clients_to_path shop
-  load_table "$(get_compute shop direct_uri)"
+  uri=$(get_direct_uri shop)
+  load_table "$uri"
   "$BRANCHLINE" gc shop &>/dev/null
 }
 
@@ -60,7 +66,8 @@ run_clients() {
 
 # Arguments are the function, the client count, and a URI if the server is not the cluster's.
 report_costs() {
-  local pids ticks sums uri=${3:-$(get_compute shop direct_uri)}
+  local pids ticks sums
+  uri=${3:-$(get_direct_uri shop)}
   mapfile -t pids < <("$BRANCHLINE" cluster status --json | jq '.nodes[] | select(.role == "page-server").pid')
   ticks=$(sum_cpu_ticks "${pids[@]}")
   sums=$(run_clients "$uri" "$1" "$2")
@@ -70,8 +77,9 @@ report_costs() {
 
 time_restore() {
   "$BRANCHLINE" restore shop --at '1s ago' --name restored &>/dev/null
+  uri=$(get_direct_uri shop/restored)
   echo "$label: reads per second: $(pgbench -n -c "${READERS:-48}" -j 2 -T 6 -P 1 -f <(echo 'SELECT read_skewed_keys()') \
-    "$(get_compute shop/restored direct_uri)" 2>&1 | awk '/^progress/ { printf "%d ", $4 * 20 } /error/')"
+    "$uri" 2>&1 | awk '/^progress/ { printf "%d ", $4 * 20 } /error/')"
   grep -h 'warmed the page cache' "$BRANCHLINE_CLUSTER_DIR"/logs/compute-agent-*.log | sort | tail -1 | grep -o 'warmed the.*'
   "$BRANCHLINE" branch delete shop/restored &>/dev/null
 }
