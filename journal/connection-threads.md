@@ -26,3 +26,17 @@ time for a query that misses a 16 MB cache, in five alternating runs:
 |After, µs|83|97|185|94|108|
 
 The builds also differed in unrelated commits. The latency of a pooled read was not measured.
+
+## Shared threads without a hand-off
+
+The pool's hand-offs more than doubled the cost of a miss. 300 backends read random pages from three page servers with TLS, on 5
+cores of a machine with a load average of 120 to 150. Each cell is one run of 5 s. The rows were not alternated.
+
+|Design|Page servers' CPU, µs for each read|Reads|Resident, MB|
+|---|---|---|---|
+|128 dedicated threads; the runtime waits for the others, and hands each request to the pool|130, 127|89,420, 79,680|650|
+|A thread for each connection|53, 45|190,740, 181,540|1,000|
+|128 dedicated threads; the pool's threads wait for the others in one `epoll` instance (chosen)|53, 51|165,040, 172,120|Not measured|
+
+A client can block a thread, with a partial frame or too many requests. So polling runs as jobs of 100 ms, and the pool
+replaces a thread whose job takes twice that.
