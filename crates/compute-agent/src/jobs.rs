@@ -20,6 +20,11 @@ impl SessionSource for Agent {
         let session = admin.open_session_in(name).await?;
         session.ok_or_else(|| Error::not_found(format!("the PostgreSQL database {name} does not exist")))
     }
+
+    async fn dump_schema(&self, branch: BranchId, database: &str) -> Result<Vec<u8>> {
+        let admin = self.get_unreleased_primary(branch).await?.server.admin.clone();
+        admin.dump_schema(&self.servers.installations.default, database).await
+    }
 }
 
 fn decode_parameters<T: DeserializeOwned>(task: JobTask) -> Result<T> {
@@ -30,6 +35,12 @@ async fn execute_task(context: &JobContext, task: JobTask) -> Result<Value> {
     let result = match task.kind {
         JobKind::Diff => to_value(branchline_revert::run_diff(context, decode_parameters(task)?).await?),
         JobKind::Revert => to_value(branchline_revert::run_reversal(context, decode_parameters(task)?).await?),
+        JobKind::RevertTables => {
+            to_value(branchline_revert::run_table_reversal(context, decode_parameters(task)?).await?)
+        }
+        JobKind::RestoreTable => {
+            to_value(branchline_revert::run_table_restore(context, decode_parameters(task)?).await?)
+        }
     };
     result.map_err(Error::internal)
 }

@@ -72,6 +72,7 @@ mod standbys;
 mod storage_size;
 mod subscriptions;
 mod swap;
+mod table_restores;
 mod targets;
 mod time_barrier;
 mod tokens;

@@ -8,7 +8,7 @@ use branchline_metadata::{Versioned, define_record};
 use branchline_types::{BranchId, DatabaseId, Result, Timestamp};
 use serde::{Deserialize, Serialize};
 
-use crate::api::{DiffTransactions, RestoreBranch, RevertTransactions, SetEndpoint, SwapCompute};
+use crate::api::{DiffTransactions, RestoreBranch, RestoreTable, RevertTransactions, SetEndpoint, SwapCompute};
 
 pub type Outcome = Result<serde_json::Value>;
 
@@ -36,6 +36,7 @@ pub enum Operation {
     Swap { branch: BranchId, options: SwapCompute },
     Diff { branch: String, options: DiffTransactions },
     Revert { branch: String, options: RevertTransactions },
+    RestoreTable { branch: String, options: RestoreTable },
 }
 
 impl Operation {
@@ -43,13 +44,14 @@ impl Operation {
         match self {
             Self::Restore { options, .. } => !options.endpoints.is_empty(),
             Self::SetEndpoint { .. } => true,
-            Self::Swap { .. } | Self::Diff { .. } | Self::Revert { .. } => false,
+            Self::Swap { .. } | Self::Diff { .. } | Self::Revert { .. } | Self::RestoreTable { .. } => false,
         }
     }
 
     /// Returns the command and the branch's name, if the operation runs a job.
     pub fn get_job_target(&self) -> Option<(&'static str, &str)> {
         match self {
+            Self::RestoreTable { branch, .. } => Some(("table restore", branch)),
             Self::Diff { branch, .. } => Some(("diff", branch)),
             Self::Revert { branch, options } => Some((if options.apply { "revert --apply" } else { "revert" }, branch)),
             Self::Restore { .. } | Self::SetEndpoint { .. } | Self::Swap { .. } => None,

@@ -10,7 +10,8 @@ use branchline_types::{Error, ErrorKind, Lsn, Result, TableChange};
 use futures::{StreamExt, TryStreamExt, stream};
 
 use crate::api::{
-    Diff, DiffTransactions, HistoryEntry, HistoryQuery, Reversal, RevertTransactions, Target, WRITES_BRANCH,
+    Diff, DiffTransactions, HistoryChange, HistoryEntry, HistoryQuery, Reversal, RevertTransactions, Target,
+    WRITES_BRANCH,
 };
 use crate::controller::Controller;
 use crate::request::RequestId;
@@ -29,13 +30,18 @@ pub fn validate_selection(xids: &[u64], run: Option<u64>) -> Result<()> {
     Ok(())
 }
 
+pub fn validate_job_count(job_count: Option<usize>) -> Result<()> {
+    if let Some(count) = job_count.filter(|count| !(1..=MAX_JOB_COUNT).contains(count)) {
+        return Err(Error::invalid_input(format!("job_count={count} is not between 1 and {MAX_JOB_COUNT}")));
+    }
+    Ok(())
+}
+
 pub fn validate_reversal(options: &RevertTransactions) -> Result<()> {
     if !(options.merge || options.add_columns.is_empty() && options.keep_columns.is_empty()) {
         return Err(Error::invalid_input("add_columns and keep_columns require merge"));
     }
-    if let Some(count) = options.job_count.filter(|count| !(1..=MAX_JOB_COUNT).contains(count)) {
-        return Err(Error::invalid_input(format!("job_count={count} is not between 1 and {MAX_JOB_COUNT}")));
-    }
+    validate_job_count(options.job_count)?;
     validate_selection(&options.xids, options.run)
 }
 
@@ -91,23 +97,13 @@ async fn select_transactions(
     Ok(Selection { branch, source, entries })
 }
 
-/// The WAL has no record of each row that these actions remove.
-fn refuse_lost_tables(database: &DatabaseRecord, selection: &Selection) -> Result<()> {
-    for entry in &selection.entries {
-        let is_loss = |action: &str| TableChange::is_destructive(action) && !TableChange::has_exact_count(action);
-        if let Some(change) = entry.changes.iter().find(|change| is_loss(&change.action)) {
-            return Err(Error::refused(format!(
-                "transaction {0} ran {1} on {2}, which logs no rows; copy the table from the branch that `branchline restore \
-                 {3}/{4} --before-xid {0}` creates",
-                entry.xid,
-                change.action,
-                change.table.as_deref().unwrap_or("a table"),
-                database.name,
-                selection.source.name
-            )));
-        }
-    }
-    Ok(())
+/// Returns a drop or a truncation. The WAL has no record of each row that those remove.
+fn find_table_loss(selection: &Selection) -> Option<(&HistoryEntry, &HistoryChange)> {
+    let is_loss = |action: &str| TableChange::is_destructive(action) && !TableChange::has_exact_count(action);
+    selection
+        .entries
+        .iter()
+        .find_map(|entry| Some((entry, entry.changes.iter().find(|change| is_loss(&change.action))?)))
 }
 
 /// Returns a record boundary before `end_lsn` at which `xid` was not assigned yet.
@@ -145,7 +141,6 @@ async fn locate_transactions(
     database: &DatabaseRecord,
     selection: &Selection,
 ) -> Result<TransactionSet> {
-    refuse_lost_tables(database, selection)?;
     let Selection { source, entries, .. } = selection;
     let oldest = entries.iter().min_by_key(|entry| entry.xid).expect("a selection has an entry");
     let forks = source.ancestry.iter().rev().map(|fork| (fork.branch, fork.position.lsn));
@@ -160,7 +155,7 @@ async fn locate_transactions(
     })
 }
 
-fn build_task(kind: JobKind, parameters: impl serde::Serialize) -> JobTask {
+pub fn build_task(kind: JobKind, parameters: impl serde::Serialize) -> JobTask {
     JobTask { kind, parameters: serde_json::to_value(parameters).expect("a task serializes as JSON") }
 }
 
@@ -172,6 +167,14 @@ pub async fn diff_transactions(
     options: &DiffTransactions,
 ) -> Result<Diff> {
     let selection = select_transactions(controller, database, name, &options.xids, options.run).await?;
+    if let Some((entry, change)) = find_table_loss(&selection) {
+        return Err(Error::refused(format!(
+            "transaction {0} ran {1} on {2}, which logs no rows; `branchline table restore --before-xid {0}` brings them back",
+            entry.xid,
+            change.action,
+            change.table.as_deref().unwrap_or("a table"),
+        )));
+    }
     let transactions = locate_transactions(controller, database, &selection).await?;
     let task = build_task(
         JobKind::Diff,
@@ -199,7 +202,8 @@ pub async fn revert_transactions(
     }
     let transactions = locate_transactions(controller, database, &selection).await?;
     let head_lsn = controller.log.get_head_without_restart(branch.id).await?.lsn;
-    let task = build_task(JobKind::Revert, RevertTask { transactions, head_lsn, options: options.clone() });
+    let kind = if find_table_loss(&selection).is_some() { JobKind::RevertTables } else { JobKind::Revert };
+    let task = build_task(kind, RevertTask { transactions, head_lsn, options: options.clone() });
     let (report, output) = jobs::run_job(controller, request, database, branch.id, branch.id, task).await?;
     Ok(Reversal { report, branch: branch.name.clone(), output })
 }

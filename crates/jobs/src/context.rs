@@ -25,6 +25,9 @@ const OUTPUT_PAGE_BYTES: usize = 1 << 20;
 pub trait SessionSource: Send + Sync {
     /// Opens a superuser's session, to which the write fence applies. `None` selects any PostgreSQL database.
     async fn open_session(&self, branch: BranchId, database: Option<&str>) -> Result<Client>;
+
+    /// Returns `pg_dump`'s archive of the definitions in `database`, in its custom format and in UTF-8.
+    async fn dump_schema(&self, branch: BranchId, database: &str) -> Result<Vec<u8>>;
 }
 
 #[derive(Clone)]

@@ -14,6 +14,9 @@ pub type SnapshotId = u32;
 pub enum JobKind {
     Diff,
     Revert,
+    /// A reversal of a drop or a truncation.
+    RevertTables,
+    RestoreTable,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -9,7 +9,7 @@
 //! 4. `diff` prints them, or `reversal` writes the earlier ones back through `apply`.
 //!
 //! A reversal logs a `marker` for its rows in its own transaction, so that no repetition reverts them again.
-//! journal/revert.md has the alternatives.
+//! journal/revert.md has the alternatives. `table_restore` covers drops and truncations, which log no rows.
 
 mod apply;
 mod catalog;
@@ -22,10 +22,12 @@ mod mistake;
 mod reversal;
 mod session;
 mod spool;
+mod table_restore;
 mod task;
 mod values;
 mod wal;
 
 pub use diff::run_diff;
 pub use reversal::run_reversal;
+pub use table_restore::{RestoredTable, TableRestoreReport, TableRestoreTask, run_table_restore, run_table_reversal};
 pub use task::*;

@@ -44,7 +44,7 @@ fn get_state_lsn(commits: &[Commit], state: StateIndex) -> Lsn {
     if state.is_multiple_of(2) { commit.record_start_lsn } else { commit.record_end_lsn }
 }
 
-fn find_database(files: &HashSet<RelationId>) -> Result<Oid> {
+pub fn find_database(files: &HashSet<RelationId>) -> Result<Oid> {
     let databases: BTreeSet<_> = files.iter().map(|file| file.database).filter(|&database| database != 0).collect();
     match Vec::from_iter(databases)[..] {
         [database] => Ok(database),

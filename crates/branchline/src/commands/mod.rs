@@ -22,6 +22,7 @@ mod restore;
 mod revert;
 mod server;
 mod swap;
+mod table;
 
 use branchline_types::{Error, Result};
 use branchline_workload::{BenchCommand, run_bench};
@@ -77,7 +78,10 @@ pub enum Command {
     Diff(revert::DiffArguments),
     /// Undo transactions' row changes and keep every other commit; a dry run without --apply
     Revert(revert::RevertArguments),
-    /// List and cancel the jobs of diff and revert
+    /// Restore one table
+    #[command(subcommand)]
+    Table(table::TableCommand),
+    /// List and cancel the jobs of diff, revert and table restore
     #[command(subcommand)]
     Job(job::JobCommand),
     /// Replace a branch's server, even one that is dead or hung
@@ -142,6 +146,7 @@ impl Command {
             Self::Restore(arguments) => arguments.run_command(session).await,
             Self::Diff(arguments) => arguments.run_command(session).await,
             Self::Revert(arguments) => arguments.run_command(session).await,
+            Self::Table(command) => command.run_command(session).await,
             Self::Job(command) => command.run_command(session).await,
             Self::Swap(arguments) => arguments.run_command(session).await,
             Self::Server(command) => command.run_command(session).await,

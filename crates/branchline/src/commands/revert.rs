@@ -94,7 +94,7 @@ fn create_row_file(path: &Option<PathBuf>) -> Result<Box<dyn Write>> {
 }
 
 /// Names and values come from any SQL user, and must not send control sequences to the terminal.
-fn escape_text(text: &str) -> String {
+pub fn escape_text(text: &str) -> String {
     text.replace(char::is_control, "?")
 }
 

@@ -6,6 +6,7 @@
 mod blockers;
 mod handshake;
 mod login_limit;
+mod schema_dump;
 mod text;
 
 use std::fs::File;

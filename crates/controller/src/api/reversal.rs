@@ -1,8 +1,8 @@
-//! `diff`, `revert`, and the jobs that run them.
+//! `diff`, `revert`, `table restore`, and the jobs that run them.
 
 pub use branchline_revert::{
-    DiffReport, LaterState, NamedValues, RevertReport, RevertTransactions, RowReport, RowStatus, TableDiff,
-    TableReversal,
+    DiffReport, LaterState, NamedValues, RestoredTable, RevertReport, RevertTransactions, RowReport, RowStatus,
+    TableDiff, TableRestoreReport, TableReversal,
 };
 use branchline_types::Timestamp;
 use serde::{Deserialize, Serialize};
@@ -38,6 +38,30 @@ pub struct Reversal {
     pub branch: String,
     /// Has a [`RowReport`] for each conflict and each merged row.
     pub output: JobOutput,
+}
+
+/// `POST /v1/databases/{database}/branches/{branch}/restore-table` returns a [`TableRestore`].
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct RestoreTable {
+    /// `NAME` in the schema `public`, or `SCHEMA.NAME`, quoted as in SQL.
+    pub table: String,
+    pub target: super::Target,
+    /// Restores a copy under this name, without the views and foreign keys that refer to the table.
+    pub copy_name: Option<String>,
+    /// The PostgreSQL database. Defaults to `postgres`.
+    pub database: Option<String>,
+    /// Concurrent sessions. Defaults to 4.
+    pub job_count: Option<usize>,
+}
+
+/// A statement that fails after the table is back is no error of the request, so check `failures`.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct TableRestore {
+    #[serde(flatten)]
+    pub report: TableRestoreReport,
+    /// The branch that is written.
+    pub branch: String,
 }
 
 /// The query string of `GET /v1/databases/{database}/job-output`, which returns a [`JobOutputPage`]. An output is deleted two

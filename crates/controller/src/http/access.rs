@@ -39,6 +39,7 @@ const ROUTE_SCOPES: &[(Method, &str, TokenScope)] = &[
     (Method::PUT, "/v1/databases/{database}/endpoints/{endpoint}", TokenScope::Restore),
     (Method::POST, "/v1/databases/{database}/branches/{branch}/diff", TokenScope::Restore),
     (Method::POST, "/v1/databases/{database}/branches/{branch}/revert", TokenScope::Restore),
+    (Method::POST, "/v1/databases/{database}/branches/{branch}/restore-table", TokenScope::Restore),
     (Method::GET, "/v1/databases/{database}/jobs", TokenScope::Read),
     (Method::DELETE, "/v1/databases/{database}/jobs/{id}", TokenScope::Restore),
     (Method::GET, "/v1/databases/{database}/job-output", TokenScope::Restore),

@@ -1,4 +1,4 @@
-//! The routes of `diff`, `revert` and jobs.
+//! The routes of `diff`, `revert`, `table restore` and jobs.
 
 use std::sync::Arc;
 
@@ -22,6 +22,7 @@ pub fn build_routes() -> OpenApiRouter<Arc<Controller>> {
     OpenApiRouter::new()
         .routes(routes!(diff_transactions))
         .routes(routes!(revert_transactions))
+        .routes(routes!(restore_table))
         .routes(routes!(list_jobs))
         .routes(routes!(cancel_job))
         .routes(routes!(read_job_output))
@@ -68,6 +69,22 @@ async fn revert_transactions(
     reversals::validate_reversal(&options)?;
     let database = authorize_job(&controller, &caller, &database, &branch).await?;
     Ok(Json(run_operation(&controller, &request, database, Operation::Revert { branch, options }).await?))
+}
+
+#[utoipa::path(
+    post, path = "/v1/databases/{database}/branches/{branch}/restore-table",
+    request_body = RestoreTable, responses((status = OK, body = TableRestore))
+)]
+async fn restore_table(
+    State(controller): Shared,
+    request: RequestId,
+    Extension(caller): Extension<Caller>,
+    Path((database, branch)): Path<(String, String)>,
+    Body(options): Body<RestoreTable>,
+) -> ApiResult<TableRestore> {
+    reversals::validate_job_count(options.job_count)?;
+    let database = authorize_job(&controller, &caller, &database, &branch).await?;
+    Ok(Json(run_operation(&controller, &request, database, Operation::RestoreTable { branch, options }).await?))
 }
 
 #[utoipa::path(get, path = "/v1/databases/{database}/jobs", responses((status = OK, body = [Job])))]

@@ -15,7 +15,7 @@ use tokio_util::task::AbortOnDropHandle;
 use crate::controller::{Controller, RETRY_DELAY};
 use crate::operation_records::{Operation, OperationRecord, Outcome, list_runnable};
 use crate::request::RequestId;
-use crate::{endpoints, restore, reversals, swap};
+use crate::{endpoints, restore, reversals, swap, table_restores};
 
 /// An older operation neither starts nor resumes, so that production does not move long after its command has failed.
 /// A command that still waits submits it again. A job can run for hours, so it always resumes.
@@ -76,6 +76,12 @@ async fn execute_operation(controller: &Controller, record: &Arc<Versioned<Opera
             let database = load_database.await?;
             encode_result(
                 Box::pin(reversals::diff_transactions(controller, &request, &database, branch, options)).await,
+            )
+        }
+        Operation::RestoreTable { branch, options } => {
+            let database = load_database.await?;
+            encode_result(
+                Box::pin(table_restores::restore_table(controller, &request, &database, branch, options)).await,
             )
         }
         Operation::Revert { branch, options } => {

@@ -1,0 +1,60 @@
+//! Copies rows between two servers, by ranges of blocks.
+
+use std::ops::Range;
+use std::pin::pin;
+
+use bytes::Bytes;
+use futures::{SinkExt, TryStreamExt};
+use tokio_postgres::Statement;
+
+use super::plan::Table;
+use crate::session::{Session, SqlResult};
+
+const MIN_RANGE_BLOCKS: u32 = 16;
+const MAX_RANGE_BLOCKS: u32 = 16_384;
+const MESSAGE_BYTES: usize = 256 << 10;
+
+/// Gives each of `job_count` sessions several ranges of a large table, so that they finish together.
+pub fn split_into_ranges(table: &Table, job_count: usize) -> impl Iterator<Item = (&Table, Range<u32>)> {
+    let length = (table.block_count / (4 * job_count as u32)).clamp(MIN_RANGE_BLOCKS, MAX_RANGE_BLOCKS);
+    let starts = (0..table.block_count).step_by(length as usize);
+    starts.map(move |start| (table, start..start.saturating_add(length).min(table.block_count)))
+}
+
+/// The names in `statement` are UTF-8, but the values must not be converted.
+async fn prepare_copy(session: &Session, statement: &str) -> SqlResult<Statement> {
+    let statement = session.client.prepare(statement).await?;
+    session.execute_statements("SET client_encoding = SQL_ASCII").await?;
+    Ok(statement)
+}
+
+/// Returns the number of rows.
+pub async fn copy_range(
+    source: &Session,
+    target: &Session,
+    table: &Table,
+    target_name: &str,
+    blocks: Range<u32>,
+) -> SqlResult<u64> {
+    let (Table { original_name, columns, .. }, Range { start, end }) = (table, blocks);
+    let options = if table.has_binary_format { "(FORMAT binary)" } else { "" };
+    let query =
+        format!("SELECT {columns} FROM ONLY {original_name} WHERE ctid >= '({start},0)' AND ctid < '({end},0)'");
+    let column_list = if columns.is_empty() { String::new() } else { format!("({columns})") };
+    source.execute_statements("SET enable_seqscan = off").await?;
+    let export = prepare_copy(source, &format!("COPY ({query}) TO STDOUT {options}")).await?;
+    let import = prepare_copy(target, &format!("COPY {target_name} {column_list} FROM STDIN {options}")).await?;
+    let mut rows = pin!(source.client.copy_out(&export).await?);
+    let mut sink = pin!(target.client.copy_in::<_, Bytes>(&import).await?);
+    let mut message = Vec::new();
+    while let Some(row) = rows.try_next().await? {
+        message.extend_from_slice(&row);
+        if message.len() >= MESSAGE_BYTES {
+            sink.send(std::mem::take(&mut message).into()).await?;
+        }
+    }
+    sink.send(message.into()).await?;
+    let row_count = sink.finish().await?;
+    tokio::try_join!(source.restore_settings(), target.restore_settings())?;
+    Ok(row_count)
+}

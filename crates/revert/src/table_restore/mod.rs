@@ -1,0 +1,239 @@
+//! `table restore`: copies tables from an earlier state of a branch, with everything that their drop has removed.
+//!
+//! The invariant: clients see nothing until one transaction publishes the complete tables. Until then those are in `staging`
+//! schemas, which any failure discards. That transaction writes a `Marker`, so a repeated job only finishes the later steps.
+//! journal/table-restore.md has the alternatives.
+
+mod archive;
+mod copy;
+mod plan;
+mod publication;
+mod reversal;
+mod staging;
+mod truncation;
+
+use std::cell::{Cell, RefCell};
+
+use branchline_jobs::{JobContext, Snapshot};
+use branchline_postgres_format::Oid;
+use branchline_types::{Error, Lsn, Result};
+use futures::future::try_join_all;
+use serde::{Deserialize, Serialize};
+use tokio_postgres::types::Type;
+use utoipa::ToSchema;
+
+use self::plan::Plan;
+use self::publication::{Marker, create_tables, finish_dependents, publish_tables, run_transaction};
+pub use self::reversal::run_table_reversal;
+use crate::session::{Session, SqlError, SqlResult};
+
+const DEFAULT_DATABASE: &str = "postgres";
+const DEFAULT_JOB_COUNT: usize = 4;
+const TARGET_SETTINGS: &str = "SET lock_timeout = 0; SET check_function_bodies = off";
+/// Waits for the session of an earlier attempt, which could still commit its marker.
+const LOCK_REQUEST: &str = "SELECT pg_advisory_lock(hashtextextended($1, 0))";
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct TableRestoreTask {
+    pub lsn: Lsn,
+    pub table: String,
+    pub copy_name: Option<String>,
+    pub database: Option<String>,
+    pub job_count: Option<usize>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct TableRestoreReport {
+    /// The PostgreSQL database.
+    pub database: String,
+    /// The table, and then its partitions or inheritance children.
+    pub tables: Vec<RestoredTable>,
+    /// The 64-bit XID of the transaction that made them visible.
+    pub xid: u64,
+    /// Each names a dependent object that was not restored.
+    pub warnings: Vec<String>,
+    /// Each names a statement that failed after that transaction, such as a foreign key's validation.
+    pub failures: Vec<String>,
+}
+
+impl TableRestoreReport {
+    pub fn check_failures(&self) -> Result<()> {
+        if self.failures.is_empty() {
+            return Ok(());
+        }
+        let failures = self.failures.join("; ");
+        Err(Error::internal(format!(
+            "the tables are restored, but {failures}; correct the cause, and run that statement again"
+        )))
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct RestoredTable {
+    pub name: String,
+    pub row_count: u64,
+}
+
+fn quote_identifier(name: &str) -> String {
+    format!("\"{}\"", name.replace('"', "\"\""))
+}
+
+async fn open_snapshot_session(snapshot: &Snapshot<'_>, database: Oid) -> SqlResult<Session> {
+    Session::open(async |name| snapshot.open_session(name).await, database).await
+}
+
+async fn open_live_session(context: &JobContext, database: Oid) -> SqlResult<Session> {
+    let session = Session::open(async |name| context.open_session(name).await, database).await?;
+    session.execute_statements(TARGET_SETTINGS).await?;
+    Ok(session)
+}
+
+pub async fn run_table_restore(context: &JobContext, task: TableRestoreTask) -> Result<TableRestoreReport> {
+    let (definitions, rows) = (context.open_snapshot(task.lsn), context.open_snapshot(task.lsn));
+    let database_name = task.database.as_deref().unwrap_or(DEFAULT_DATABASE);
+    let (client, query) = (definitions.open_session(None).await?, "SELECT oid FROM pg_database WHERE datname = $1");
+    let row = client.query_typed_opt(query, &[(&database_name, Type::TEXT)]).await.map_err(SqlError::from)?;
+    let build_error =
+        || Error::not_found(format!("the PostgreSQL database {database_name} did not exist at the target"));
+    let database = row.ok_or_else(build_error)?.get(0);
+    let session = open_snapshot_session(&definitions, database).await?;
+    let name = plan::parse_table_name(&session, &task.table, "public").await?;
+    let root = plan::find_table(&session, &name).await?;
+    let copy_name = match &task.copy_name {
+        Some(text) => {
+            Some(plan::parse_table_name(&session, text, &name[0]).await?).filter(|copy_name| *copy_name != name)
+        }
+        None => None,
+    };
+    let plan = &Plan::build(context, definitions, session, &[root], copy_name.as_deref()).await?;
+    let job_count = task.job_count.unwrap_or(DEFAULT_JOB_COUNT);
+    Ok(Restorer { context, database, plan, rows: &rows, job_count }
+        .restore_tables(&format!("job {}", context.id))
+        .await?)
+}
+
+struct Restorer<'a> {
+    context: &'a JobContext,
+    database: Oid,
+    plan: &'a Plan,
+    rows: &'a Snapshot<'a>,
+    job_count: usize,
+}
+
+/// Each worker takes the next item when it is free.
+async fn run_in_parallel<W, T>(
+    workers: &[W],
+    items: impl Iterator<Item = T>,
+    process_item: impl AsyncFn(&W, T) -> SqlResult<()>,
+) -> SqlResult<()> {
+    let items = RefCell::new(items);
+    let take_item = || items.borrow_mut().next();
+    let run_worker = async |worker| {
+        while let Some(item) = take_item() {
+            process_item(worker, item).await?;
+        }
+        Ok(())
+    };
+    try_join_all(workers.iter().map(run_worker)).await.map(drop)
+}
+
+impl Restorer<'_> {
+    /// Finds every refusal before the copy, by creating and publishing empty tables in a transaction that rolls back.
+    async fn rehearse_restore(&self, session: &Session) -> SqlResult<Marker> {
+        self.context.report_progress("checking the definitions".into());
+        let names = Vec::from_iter(self.plan.tables.iter().map(|table| &table.final_name));
+        let query = "SELECT to_json(name)::text FROM unnest($1) name WHERE to_regclass(name) IS NOT NULL";
+        if let Some(name) = session.query_json::<String>(query, &[(&names, Type::TEXT_ARRAY)]).await?.first() {
+            return Err(Error::refused(format!(
+                "{name} exists; `table restore --as` restores a copy under another name"
+            ))
+            .into());
+        }
+        let run_steps = async || {
+            create_tables(session, self.plan).await?;
+            for entry in self.plan.indexes.iter().chain(&self.plan.completion) {
+                session.execute_statements(&entry.build_statements()).await?;
+            }
+            publish_tables(session, self.plan).await
+        };
+        run_transaction(session, "ROLLBACK", run_steps).await
+    }
+
+    /// A repeated `request` copies nothing.
+    async fn restore_tables(&self, request: &str) -> SqlResult<TableRestoreReport> {
+        let Self { context, database, plan, .. } = *self;
+        let staging =
+            staging::StagingGuard::acquire(open_live_session(context, database).await?, &plan.schema_prefix).await?;
+        let session = open_live_session(context, database).await?;
+        session.client.query_typed(LOCK_REQUEST, &[(&request, Type::TEXT)]).await?;
+        let result = match Marker::find(&session, &plan.tables[0].final_name, request).await? {
+            Some(marker) => Ok(marker),
+            None => self.build_tables(&session, request).await,
+        };
+        staging.drop_schemas().await?;
+        let marker = result?;
+        context.report_progress("validating foreign keys and refreshing materialized views".into());
+        let failures = finish_dependents(&session, plan, &marker).await;
+        let failures = failures.map_err(|error| Error::from(error).report_change("restored the tables"))?;
+        let mut warnings = marker.warnings;
+        warnings.extend(plan.omitted_objects.iter().map(|object| format!("{object} is not part of a copy.")));
+        let describe_change = |object| format!("The part of {object} that depends on the table was not restored.");
+        warnings.extend(plan.altered_objects.iter().map(describe_change));
+        let tables = plan.tables.iter().zip(marker.row_counts);
+        let tables =
+            tables.map(|(table, row_count)| RestoredTable { name: table.final_name.clone(), row_count }).collect();
+        Ok(TableRestoreReport { database: session.database_name, tables, xid: marker.xid, warnings, failures })
+    }
+
+    async fn build_tables(&self, session: &Session, request: &str) -> SqlResult<Marker> {
+        let Self { context, database, plan, .. } = *self;
+        self.rehearse_restore(session).await?;
+        run_transaction(session, "COMMIT", async || create_tables(session, plan).await).await?;
+        let open_pair = async |_| {
+            tokio::try_join!(open_snapshot_session(self.rows, database), open_live_session(context, database))
+        };
+        let workers = try_join_all((0..self.job_count).map(open_pair)).await?;
+        let row_counts = self.copy_rows(&workers).await?;
+
+        context.report_progress(format!("building {} indexes", plan.indexes.len()));
+        let run_statements = async |(_, target): &(Session, Session), statements: String| loop {
+            // Statements that upgrade their lock on one table can deadlock with each other.
+            match target.execute_statements(&statements).await {
+                Err(SqlError::Contention) => {}
+                result => return result,
+            }
+        };
+        run_in_parallel(&workers, plan.indexes.iter().map(|entry| entry.build_statements()), run_statements).await?;
+        for entry in &plan.completion {
+            session.execute_statements(&entry.build_statements()).await?;
+        }
+        let analyses = plan.tables.iter().map(|table| format!("ANALYZE ONLY {}", table.staged_name));
+        run_in_parallel(&workers, analyses, run_statements).await?;
+
+        context.report_progress("waiting for the locks of related tables".into());
+        let publish = async || {
+            let (branchline_restore, row_counts) = (request.to_owned(), row_counts.clone());
+            let marker = Marker { branchline_restore, row_counts, ..publish_tables(session, plan).await? };
+            marker.save(session, &plan.tables[0].final_name).await
+        };
+        run_transaction(session, "COMMIT", publish).await
+    }
+
+    async fn copy_rows(&self, workers: &[(Session, Session)]) -> SqlResult<Vec<u64>> {
+        let tables = &self.plan.tables;
+        let row_counts = vec![Cell::new(0); tables.len()];
+        let remaining_blocks = Cell::new(tables.iter().map(|table| u64::from(table.block_count)).sum::<u64>());
+        let ranges = tables.iter().zip(&row_counts).flat_map(|(table, row_count)| {
+            copy::split_into_ranges(table, self.job_count).map(move |range| (range, row_count))
+        });
+        run_in_parallel(workers, ranges, async |(source, target), ((table, blocks), row_count)| {
+            self.context.report_progress(format!("copying rows, {} MB left", remaining_blocks.get() >> 7));
+            let copied_count = copy::copy_range(source, target, table, &table.staged_name, blocks.clone()).await?;
+            row_count.update(|count| count + copied_count);
+            remaining_blocks.update(|count| count - blocks.len() as u64);
+            Ok(())
+        })
+        .await?;
+        Ok(row_counts.iter().map(Cell::get).collect())
+    }
+}

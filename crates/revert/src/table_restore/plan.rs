@@ -1,0 +1,240 @@
+//! Finds the definitions to restore, on a temporary branch.
+//!
+//! It moves the tables to their staging schemas there, and drops them with `CASCADE`. The entries that this removes from the
+//! output of `pg_dump` are exactly what depends on them, so no list of object kinds is needed.
+
+use std::collections::HashSet;
+
+use branchline_jobs::{JobContext, Snapshot};
+use branchline_postgres_format::Oid;
+use branchline_types::{Error, Result};
+use serde::Deserialize;
+use tokio_postgres::types::Type;
+
+use super::archive::{Entry, parse_archive};
+use super::quote_identifier;
+use crate::session::{Session, SqlResult};
+
+/// Names are qualified and quoted.
+#[derive(Debug, Deserialize)]
+pub struct Table {
+    pub oid: Oid,
+    pub original_name: String,
+    pub staged_name: String,
+    pub final_name: String,
+    pub staging_schema: String,
+    pub final_schema: String,
+    /// Its inheritance parents that are not restored with it.
+    pub other_parents: Vec<String>,
+    pub inherited_columns: Vec<String>,
+    pub inherited_constraints: Vec<String>,
+    /// Without generated columns, separated by commas.
+    pub columns: String,
+    pub has_binary_format: bool,
+    pub block_count: u32,
+    obstacle: Option<String>,
+}
+
+pub struct Plan {
+    pub tables: Vec<Table>,
+    /// They create the tables, and precede the rows.
+    pub creation: Vec<Entry>,
+    /// They follow the rows, in any order.
+    pub indexes: Vec<Entry>,
+    /// They follow the indexes.
+    pub completion: Vec<Entry>,
+    /// They affect other tables or roles, so they run in the transaction that publishes the tables.
+    pub publication: Vec<Entry>,
+    /// Statements that set the positions of the tables' sequences.
+    pub sequence_positions: Vec<String>,
+    /// The materialized views that had rows, in the order of their dependencies.
+    pub populated_views: Vec<(Oid, String)>,
+    /// Objects that survive the drop with another definition, for example without a column.
+    pub altered_objects: Vec<String>,
+    /// What a copy under another name does not get.
+    pub omitted_objects: Vec<String>,
+    /// The database's schema after the drop.
+    pub remaining_entries: Vec<Entry>,
+    pub schema_prefix: String,
+}
+
+pub async fn dump_schema(context: &JobContext, snapshot: &Snapshot<'_>, session: &Session) -> Result<Vec<Entry>> {
+    parse_archive(&context.host.sessions.dump_schema(snapshot.wait_for_branch().await, &session.database_name).await?)
+}
+
+/// Returns `roots` and their descendants. `copy_name` is the schema and the name of the only root's copy.
+pub async fn load_tables(
+    session: &Session,
+    roots: &[Oid],
+    schema_prefix: &str,
+    copy_name: Option<&[String]>,
+) -> SqlResult<Vec<Table>> {
+    let parameters =
+        [(&roots as _, Type::OID_ARRAY), (&schema_prefix as _, Type::TEXT), (&copy_name as _, Type::TEXT_ARRAY)];
+    let query = include_str!("tables.sql").replace("NEW_NAME", NEW_NAME);
+    let tables: Vec<Table> = session.query_json(&query, &parameters).await?;
+    match tables.iter().find_map(|table| Some((&table.original_name, table.obstacle.as_ref()?))) {
+        Some((name, obstacle)) => Err(Error::refused(format!("table {name} cannot be restored: {obstacle}")).into()),
+        None => Ok(tables),
+    }
+}
+
+/// The name of the relation `c` in the result. In a copy of the root `$1[1]`, each name starts with the copy's, `$3[2]`.
+const NEW_NAME: &str = "(SELECT CASE WHEN $3 IS NULL THEN c.relname WHEN c.oid = root.oid THEN $3[2]::name
+        WHEN octet_length(candidate) < 64 THEN candidate::name ELSE (left($3[2], 12) || '_' || c.oid)::name END
+    FROM pg_class root, concat($3[2], '_', CASE WHEN starts_with(c.relname, root.relname || '_')
+        THEN substr(c.relname, length(root.relname) + 2) ELSE c.relname::text END) candidate WHERE root.oid = $1[1])";
+
+async fn move_to_staging(
+    session: &Session,
+    tables: &[Table],
+    roots: &[Oid],
+    schema_prefix: &str,
+    copy_name: Option<&[String]>,
+) -> SqlResult<()> {
+    for Table { original_name, other_parents, staging_schema, .. } in tables {
+        for parent in other_parents {
+            session.execute_statements(&format!("ALTER TABLE {original_name} NO INHERIT {parent}")).await?;
+        }
+        let statements = format!(
+            "CREATE SCHEMA IF NOT EXISTS {staging_schema}; ALTER TABLE {original_name} SET SCHEMA {staging_schema}"
+        );
+        session.execute_statements(&statements).await?;
+    }
+    let query = format!(
+        "SELECT to_json(format('ALTER TABLE %s RENAME TO %I', c.oid::regclass, {NEW_NAME}))::text FROM pg_class c
+        JOIN pg_namespace n ON n.oid = relnamespace WHERE $3 IS NOT NULL AND starts_with(nspname, $2) ORDER BY length(relname) DESC"
+    );
+    let parameters =
+        [(&roots as _, Type::OID_ARRAY), (&schema_prefix as _, Type::TEXT), (&copy_name as _, Type::TEXT_ARRAY)];
+    session.execute_statements(&session.query_json::<String>(&query, &parameters).await?.join(";")).await
+}
+
+impl Plan {
+    /// Changes the schema of `snapshot`, to which `session` is connected.
+    pub async fn build(
+        context: &JobContext,
+        snapshot: Snapshot<'_>,
+        session: Session,
+        roots: &[Oid],
+        copy_name: Option<&[String]>,
+    ) -> SqlResult<Self> {
+        context.report_progress("reading the definitions".into());
+        let schema_prefix = super::staging::generate_schema_prefix();
+        let tables = load_tables(&session, roots, &schema_prefix, copy_name).await?;
+        move_to_staging(&session, &tables, roots, &schema_prefix, copy_name).await?;
+        let entries = dump_schema(context, &snapshot, &session).await?;
+        let query = "SELECT to_json(format('SELECT setval(%L, %L, %L)', c.oid::regclass, last_value, is_called))::text
+            FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace, pg_get_sequence_data(c.oid)
+            WHERE relkind = 'S' AND starts_with(nspname, $1)";
+        let sequence_positions = session.query_json(query, &[(&schema_prefix, Type::TEXT)]).await?;
+        let views = Vec::from_iter(
+            entries.iter().filter(|entry| entry.has_kind(&["MATERIALIZED VIEW"])).map(|entry| entry.object.oid),
+        );
+        let query = "SELECT json_build_array(oid::int8, oid::regclass)::text FROM pg_class
+            WHERE oid = ANY ($1) AND relispopulated ORDER BY array_position($1, oid)";
+        let populated_views = session.query_json(query, &[(&views, Type::OID_ARRAY)]).await?;
+        let schemas = HashSet::<_>::from_iter(tables.iter().map(|table| table.staging_schema.as_str()));
+        session.execute_statements(&format!("DROP SCHEMA {} CASCADE", Vec::from_iter(schemas).join(", "))).await?;
+        let mut plan = Self {
+            remaining_entries: dump_schema(context, &snapshot, &session).await?,
+            tables,
+            sequence_positions,
+            populated_views,
+            schema_prefix,
+            creation: Vec::new(),
+            indexes: Vec::new(),
+            completion: Vec::new(),
+            publication: Vec::new(),
+            altered_objects: Vec::new(),
+            omitted_objects: Vec::new(),
+        };
+        plan.assign_steps(entries, copy_name.is_some());
+        Ok(plan)
+    }
+
+    fn is_staged(&self, entry: &Entry) -> bool {
+        entry.object.schema.starts_with(&self.schema_prefix)
+    }
+
+    /// Tells whether the tables are complete without `entry`, whose other objects may be gone or may exist again.
+    pub fn is_optional(&self, entry: &Entry) -> bool {
+        !self.is_staged(entry) || entry.has_kind(&["FK CONSTRAINT", "PUBLICATION TABLE"])
+    }
+
+    pub fn describe_entry(&self, entry: &Entry) -> String {
+        let schema = if entry.object.schema.is_empty() { String::new() } else { format!("{}.", entry.object.schema) };
+        self.replace_staging_schemas(&format!("{} {schema}{}", entry.object.kind, entry.object.tag))
+    }
+
+    pub fn replace_staging_schemas(&self, message: &str) -> String {
+        let replace_schema = |text: String, table: &Table| {
+            text.replace(&format!("{}.", table.staging_schema), &format!("{}.", table.final_schema))
+        };
+        self.tables.iter().fold(message.to_owned(), replace_schema)
+    }
+
+    fn assign_steps(&mut self, entries: Vec<Entry>, is_copy: bool) {
+        let remaining_objects = HashSet::<_>::from_iter(self.remaining_entries.iter().map(|entry| &entry.object));
+        let unchanged =
+            HashSet::<_>::from_iter(self.remaining_entries.iter().map(|entry| (&entry.object, &entry.definition)));
+        let is_other_relation =
+            |entry: &&Entry| !self.is_staged(entry) && entry.has_kind(&["TABLE", "INDEX", "CONSTRAINT"]);
+        let other_relations = HashSet::<_>::from_iter(entries.iter().filter(is_other_relation).map(|entry| entry.id));
+        for entry in entries {
+            if unchanged.contains(&(&entry.object, &entry.definition))
+                || entry.has_kind(&["SCHEMA"])
+                || entry.object.tag.starts_with(&format!("SCHEMA {}", self.schema_prefix))
+            {
+                continue;
+            }
+            let joins_other_table = entry.has_kind(&["TABLE ATTACH", "INDEX ATTACH"])
+                && entry.dependencies.iter().any(|id| other_relations.contains(id));
+            let is_external = !self.is_staged(&entry) || joins_other_table || entry.has_kind(&["PUBLICATION TABLE"]);
+            if remaining_objects.contains(&entry.object) {
+                self.altered_objects.push(self.describe_entry(&entry));
+            } else if is_external && is_copy {
+                let description = (!entry.has_kind(&["ACL", "COMMENT"])).then(|| self.describe_entry(&entry));
+                self.omitted_objects.extend(description);
+            } else if is_external {
+                self.publication.push(entry);
+            } else if entry.is_pre_data {
+                self.creation.push(entry);
+            } else if entry.has_kind(&["INDEX", "CONSTRAINT"]) {
+                self.indexes.push(entry);
+            } else if entry.has_kind(&["INDEX ATTACH", "CHECK CONSTRAINT"]) {
+                self.completion.push(entry);
+            } else {
+                self.publication.push(entry);
+            }
+        }
+        if is_copy {
+            self.tables.iter_mut().for_each(|table| table.other_parents.clear());
+        }
+    }
+}
+
+/// Returns the schema and the name. `text` is quoted as in SQL.
+pub async fn parse_table_name(session: &Session, text: &str, default_schema: &str) -> SqlResult<Vec<String>> {
+    let mut parts = crate::catalog::parse_name(session, text).await?;
+    if parts.len() == 1 {
+        parts.insert(0, default_schema.to_owned());
+    }
+    if parts.len() != 2 || parts.iter().any(|part| part.len() > 63) {
+        return Err(Error::invalid_input(format!(
+            "table={text} is not NAME or SCHEMA.NAME with at most 63 bytes each"
+        ))
+        .into());
+    }
+    Ok(parts)
+}
+
+pub async fn find_table(session: &Session, name: &[String]) -> SqlResult<Oid> {
+    let quoted_name = format!("{}.{}", quote_identifier(&name[0]), quote_identifier(&name[1]));
+    let query = "SELECT oid::text FROM pg_class WHERE oid = to_regclass($1) AND relkind IN ('r', 'p') AND oid >= 16384";
+    let table = session.query_json(query, &[(&quoted_name, Type::TEXT)]).await?.pop();
+    let database = &session.database_name;
+    Ok(table.ok_or_else(|| {
+        Error::not_found(format!("the PostgreSQL database {database} had no table {quoted_name} at the target"))
+    })?)
+}

@@ -1,0 +1,181 @@
+//! `revert` of a transaction that only dropped tables, or only truncated them. The WAL has none of their rows.
+
+use std::collections::{HashMap, HashSet};
+
+use branchline_jobs::{JobContext, Snapshot};
+use branchline_postgres_format::Oid;
+use branchline_types::{Error, Result};
+use tokio_postgres::types::Type;
+
+use super::archive::Entry;
+use super::plan::{Plan, Table, dump_schema, load_tables};
+use super::publication::Marker;
+use super::{DEFAULT_JOB_COUNT, Restorer, open_live_session, open_snapshot_session, truncation};
+use crate::session::{Session, SqlResult};
+use crate::{RevertReport, RevertTask, TableReversal};
+
+fn build_refusal(reason: &str) -> Error {
+    Error::refused(format!(
+        "a drop or a truncation logs no rows, and {reason}; use `branchline table restore` for each table"
+    ))
+}
+
+/// Returns the file number of each logged table, which is zero for a partitioned one.
+async fn list_table_files(session: &Session) -> SqlResult<HashMap<Oid, u32>> {
+    let query = "SELECT json_build_array(oid::int8, relfilenode::int8)::text FROM pg_class
+        WHERE relkind IN ('r', 'p') AND relpersistence <> 't' AND oid >= 16384";
+    Ok(HashMap::from_iter(session.query_json(query, &[]).await?))
+}
+
+fn require_same_schema(expected: &[Entry], actual: &[Entry]) -> Result<()> {
+    let [expected, actual] = [expected, actual]
+        .map(|entries| HashSet::<_>::from_iter(entries.iter().map(|entry| (&entry.object, &entry.definition))));
+    match expected.symmetric_difference(&actual).next() {
+        Some((object, _)) => {
+            Err(build_refusal(&format!("the transaction also changed {} {}", object.kind, object.tag)))
+        }
+        None => Ok(()),
+    }
+}
+
+struct Outcome {
+    names: Vec<String>,
+    row_counts: Vec<u64>,
+    /// `None` for a dry run.
+    xid: Option<u64>,
+    was_reverted: bool,
+    warnings: Vec<String>,
+}
+
+pub async fn run_table_reversal(context: &JobContext, task: RevertTask) -> Result<RevertReport> {
+    let options = &task.options;
+    if task.transactions.xids.len() != 1
+        || options.merge
+        || options.skip_conflicts
+        || options.batched
+        || !options.skip_tables.is_empty()
+    {
+        return Err(build_refusal("its reversal takes one XID, and neither merges, skips nor makes batches"));
+    }
+    let (commits, files) = crate::wal::find_commits(&context.host.log, &task.transactions).await?;
+    let (commit, database) = (&commits[0], crate::mistake::find_database(&files)?);
+    let [before, after] = [commit.record_start_lsn, commit.record_end_lsn].map(|lsn| context.open_snapshot(lsn));
+    let (source, later) =
+        tokio::try_join!(open_snapshot_session(&before, database), open_snapshot_session(&after, database))?;
+
+    let query = "SELECT pg_relation_filenode(oid)::text FROM pg_class
+        WHERE oid < 16384 AND relkind IN ('r', 't') AND relname NOT LIKE 'pg_largeobject%' AND (NOT relisshared OR relname = 'pg_shdepend')";
+    let catalog_files: Vec<u32> = source.query_json(query, &[]).await?;
+    if files.iter().any(|file| !catalog_files.contains(&file.number)) {
+        return Err(build_refusal("the transaction also wrote rows"));
+    }
+    let (old_files, new_files) = tokio::try_join!(list_table_files(&source), list_table_files(&later))?;
+    let changed_tables = old_files.iter().filter(|(oid, file)| new_files.get(oid) != Some(file)).map(|(&oid, _)| oid);
+    let (truncated, dropped): (Vec<_>, Vec<_>) = changed_tables.partition(|oid| new_files.contains_key(oid));
+    if truncated.is_empty() == dropped.is_empty() {
+        return Err(build_refusal("the transaction did not only drop, or only truncate, existing tables"));
+    }
+    let later_schema = dump_schema(context, &after, &later).await?;
+    let request = format!("revert {} at {}", commit.xid, commit.record_end_lsn);
+    let reverter = Reverter { context, task: &task, database, before: &before, source: &source, request };
+    let outcome = if truncated.is_empty() {
+        drop((later, after));
+        let definitions = context.open_snapshot(commit.record_start_lsn);
+        let session = open_snapshot_session(&definitions, database).await?;
+        let plan = Plan::build(context, definitions, session, &dropped, None).await?;
+        require_same_schema(&plan.remaining_entries, &later_schema)?;
+        if let Some(object) = plan.altered_objects.first() {
+            return Err(build_refusal(&format!("the drop also changed {object}")));
+        }
+        reverter.revert_drop(&plan).await?
+    } else {
+        require_same_schema(&dump_schema(context, &before, &source).await?, &later_schema)?;
+        let mut tables = load_tables(&source, &truncated, "", None).await?;
+        tables.retain(|table| truncated.contains(&table.oid));
+        reverter.revert_truncation(&later, &tables).await?
+    };
+    let build_counts = |(name, row_count)| {
+        let (clean_rows, already_reverted_rows) = if outcome.was_reverted { (0, row_count) } else { (row_count, 0) };
+        TableReversal {
+            database: source.database_name.clone(),
+            name,
+            clean_rows,
+            already_reverted_rows,
+            ..Default::default()
+        }
+    };
+    let tables = outcome.names.into_iter().zip(outcome.row_counts).map(build_counts).collect();
+    Ok(RevertReport {
+        applied: options.apply,
+        tables,
+        xid: outcome.xid.filter(|_| options.apply),
+        warnings: outcome.warnings,
+    })
+}
+
+struct Reverter<'a> {
+    context: &'a JobContext,
+    task: &'a RevertTask,
+    database: Oid,
+    before: &'a Snapshot<'a>,
+    /// A session on `before`.
+    source: &'a Session,
+    request: String,
+}
+
+fn list_names(tables: &[Table]) -> Vec<String> {
+    tables.iter().map(|table| table.final_name.clone()).collect()
+}
+
+impl Reverter<'_> {
+    async fn open_target(&self) -> SqlResult<(Session, Option<Snapshot<'_>>)> {
+        if self.task.options.apply {
+            return Ok((open_live_session(self.context, self.database).await?, None));
+        }
+        let snapshot = self.context.open_snapshot(self.task.head_lsn);
+        let session = open_snapshot_session(&snapshot, self.database).await?;
+        session.execute_statements(super::TARGET_SETTINGS).await?;
+        Ok((session, Some(snapshot)))
+    }
+
+    async fn revert_drop(&self, plan: &Plan) -> SqlResult<Outcome> {
+        let job_count = self.task.options.job_count.unwrap_or(DEFAULT_JOB_COUNT);
+        let restorer = Restorer { context: self.context, database: self.database, plan, rows: self.before, job_count };
+        let ((target, _snapshot), names) = (self.open_target().await?, list_names(&plan.tables));
+        let was_reverted = Marker::find(&target, &names[0], &self.request).await?.is_some();
+        if self.task.options.apply {
+            let report = restorer.restore_tables(&self.request).await?;
+            report.check_failures()?;
+            let row_counts = report.tables.iter().map(|table| table.row_count).collect();
+            return Ok(Outcome { names, row_counts, xid: Some(report.xid), was_reverted, warnings: report.warnings });
+        }
+        let warnings = if was_reverted { Vec::new() } else { restorer.rehearse_restore(&target).await?.warnings };
+        let mut row_counts = Vec::new();
+        for table in &plan.tables {
+            let query = format!("SELECT count(*)::text FROM ONLY {}", table.original_name);
+            row_counts.extend(self.source.query_json::<u64>(&query, &[]).await?);
+        }
+        Ok(Outcome { names, row_counts, xid: None, was_reverted, warnings })
+    }
+
+    /// `later` is a session in the state just after the truncation.
+    async fn revert_truncation(&self, later: &Session, tables: &[Table]) -> SqlResult<Outcome> {
+        let ((target, _snapshot), names) = (self.open_target().await?, list_names(tables));
+        target.client.query_typed(super::LOCK_REQUEST, &[(&self.request, Type::TEXT)]).await?;
+        let earlier_marker = Marker::find(&target, &names[0], &self.request).await?;
+        let was_reverted = earlier_marker.is_some();
+        let marker = match earlier_marker {
+            Some(marker) => marker,
+            None => {
+                self.context.report_progress("copying rows".into());
+                target.execute_statements("BEGIN").await?;
+                let row_counts = truncation::insert_truncated_rows(self.source, later, &target, tables).await?;
+                let marker = Marker { branchline_restore: self.request.clone(), row_counts, ..Marker::default() };
+                let marker = marker.save(&target, &names[0]).await?;
+                target.execute_statements("COMMIT").await?;
+                marker
+            }
+        };
+        Ok(Outcome { names, row_counts: marker.row_counts, xid: Some(marker.xid), was_reverted, warnings: Vec::new() })
+    }
+}

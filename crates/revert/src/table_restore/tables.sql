@@ -1,0 +1,30 @@
+-- One `Table` for each of the roots $1 and their descendants.
+WITH RECURSIVE members (oid) AS (SELECT unnest($1) UNION SELECT inhrelid FROM pg_inherits JOIN members ON inhparent = oid)
+SELECT json_build_object(
+    'oid', c.oid::int8,
+    'original_name', c.oid::regclass,
+    'staged_name', format('%I.%I', staging_schema, new_name),
+    'final_name', format('%I.%I', final_schema, new_name),
+    'staging_schema', staging_schema,
+    'final_schema', quote_ident(final_schema),
+    'other_parents', ARRAY(
+        SELECT inhparent::regclass FROM pg_inherits
+        WHERE inhrelid = c.oid AND NOT relispartition AND inhparent NOT IN (TABLE members) ORDER BY inhseqno),
+    'inherited_columns', ARRAY(SELECT attname FROM pg_attribute WHERE attrelid = c.oid AND NOT attislocal),
+    'inherited_constraints', ARRAY(SELECT conname FROM pg_constraint WHERE conrelid = c.oid AND NOT conislocal),
+    'columns', coalesce(columns, ''),
+    'has_binary_format', coalesce(has_binary_format, true),
+    'block_count', coalesce(pg_relation_size(c.oid) / 8192, 0),
+    'obstacle', CASE
+        WHEN relpersistence <> 'p' THEN 'the history has no rows of an unlogged or temporary table'
+        WHEN EXISTS (SELECT FROM pg_depend WHERE deptype = 'e' AND (classid, objid) IN ((c.tableoid, c.oid), (n.tableoid, n.oid)))
+            THEN 'an extension manages it; copy its rows from a restored branch'
+    END)::text
+FROM members JOIN pg_class c USING (oid) JOIN pg_namespace n ON n.oid = relnamespace,
+LATERAL (SELECT $2 || n.oid, coalesce($3[1], nspname), NEW_NAME) names (staging_schema, final_schema, new_name),
+LATERAL (
+    SELECT string_agg(quote_ident(attname), ', ' ORDER BY attnum),
+        bool_and(atttypid < 16384 AND t.typtype <> 'c' AND t.typreceive <> 0 AND element.typreceive IS DISTINCT FROM 0)
+    FROM pg_attribute JOIN pg_type t ON t.oid = atttypid LEFT JOIN pg_type element ON element.oid = t.typelem
+    WHERE attrelid = c.oid AND attnum > 0 AND attgenerated = '') attributes (columns, has_binary_format)
+ORDER BY c.oid = ANY ($1) DESC, c.oid
