@@ -25,6 +25,7 @@
 //! # }
 //! ```
 
+mod commit_times;
 mod duties;
 mod huge_pages;
 mod job_gate;

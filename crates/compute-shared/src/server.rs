@@ -15,6 +15,7 @@ use branchline_wire::Credential;
 use rustix::event::{EventfdFlags, eventfd};
 use zerocopy::FromBytes;
 
+use crate::commit_times::CommitTimes;
 use crate::job_gate::JobGate;
 use crate::jobs::JobState;
 use crate::lease::Lease;
@@ -61,6 +62,7 @@ pub(crate) struct Header {
     pub closed: ClosedFlag,
     pub release: ReleaseState,
     pub lease: Lease,
+    pub commit_times: CommitTimes,
     pub routing: SharedRouting,
     pub jobs: JobState,
     pub socket_permits: SocketPermits,

@@ -49,8 +49,10 @@ pub async fn add_splits(
 }
 
 /// Splits one shard if its part of `branch` exceeds the limit. One at a time keeps most caches warm.
-pub async fn split_large_shard(controller: &Controller, branch: BranchId) -> Result<()> {
-    let Some(map) = controller.shard_maps.get_record(&branch.get_database()) else { return Ok(()) };
+///
+/// Returns the estimated logical size of `branch`, unless the database has no shards.
+pub async fn split_large_shard(controller: &Controller, branch: BranchId) -> Result<Option<u64>> {
+    let Some(map) = controller.shard_maps.get_record(&branch.get_database()) else { return Ok(None) };
     let shard = &map.shards[find_widest_shard(&map)];
     let shard_count = map.shards.len() as u32;
     let logical_bytes = controller.call_node(&shard.node, &EstimateLogicalSize { branch }, CALL_TIMEOUT).await?;
@@ -61,5 +63,5 @@ pub async fn split_large_shard(controller: &Controller, branch: BranchId) -> Res
         let transaction = add_splits(controller, Transaction::new(), map.database, shard_count + 1).await?;
         controller.metadata.commit_transaction(transaction).await?;
     }
-    Ok(())
+    Ok(Some(logical_bytes))
 }

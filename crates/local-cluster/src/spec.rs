@@ -270,6 +270,7 @@ impl ClusterSpec {
             bucket: "branchline".to_owned(),
             region: "us-east-1".to_owned(),
             virtual_hosted_style: false,
+            kms_key_id: None,
             access_key_id: Some(OBJECT_STORE_KEY_ID.to_owned()),
             secret_access_key: Some(self.object_store_key.clone()),
             ca_file: self.get_tls_files(layout).map(|files| files.ca_file),

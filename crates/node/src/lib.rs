@@ -38,7 +38,7 @@ use parking_lot::Mutex;
 pub use path_probe::probe_path;
 use prometheus_client::registry::Registry;
 pub use protocol_check::check_protocol_versions;
-pub use sampled_metric::{MetricLabels, SampledMetric};
+pub use sampled_metric::{HistogramSample, MetricLabels, SampledMetric};
 
 /// A node's identity and its clients of the rest of the cluster. Clones share the clients.
 #[derive(Clone)]

@@ -4,7 +4,7 @@ use std::fmt;
 use std::sync::Arc;
 
 use prometheus_client::collector::Collector;
-use prometheus_client::encoding::{DescriptorEncoder, EncodeMetric};
+use prometheus_client::encoding::{DescriptorEncoder, EncodeMetric, MetricEncoder, NoLabelSet};
 use prometheus_client::metrics::MetricType;
 use prometheus_client::metrics::counter::ConstCounter;
 use prometheus_client::metrics::gauge::ConstGauge;
@@ -13,30 +13,57 @@ use crate::NodeContext;
 
 /// Label names and values. The values are not escaped, which validated names do not need.
 pub type MetricLabels = Vec<(&'static str, String)>;
-type Samples = Vec<(MetricLabels, u64)>;
+type Samples<V> = Vec<(MetricLabels, V)>;
 
-#[derive(Debug)]
-pub struct SampledMetric {
+pub struct HistogramSample {
+    pub sum: f64,
+    /// Each bucket's upper bound and its own count. The last bound is `f64::MAX`.
+    pub buckets: Vec<(f64, u64)>,
+}
+
+pub struct SampledMetric<V> {
     name: &'static str,
     help: &'static str,
     kind: MetricType,
+    encode_value: fn(V, MetricEncoder) -> fmt::Result,
 }
 
-impl SampledMetric {
+impl SampledMetric<u64> {
     pub fn create_gauge(name: &'static str, help: &'static str) -> Self {
-        Self { name, help, kind: MetricType::Gauge }
+        Self {
+            name,
+            help,
+            kind: MetricType::Gauge,
+            encode_value: |value, series| ConstGauge::new(value as i64).encode(series),
+        }
     }
 
     pub fn create_counter(name: &'static str, help: &'static str) -> Self {
-        Self { name, help, kind: MetricType::Counter }
+        Self {
+            name,
+            help,
+            kind: MetricType::Counter,
+            encode_value: |value, series| ConstCounter::new(value).encode(series),
+        }
     }
+}
 
+impl SampledMetric<HistogramSample> {
+    pub fn create_histogram(name: &'static str, help: &'static str) -> Self {
+        let encode_value = |HistogramSample { sum, buckets }, mut series: MetricEncoder| {
+            series.encode_histogram::<NoLabelSet>(sum, buckets.iter().map(|(_, count)| count).sum(), &buckets, None)
+        };
+        Self { name, help, kind: MetricType::Histogram, encode_value }
+    }
+}
+
+impl<V: 'static> SampledMetric<V> {
     /// The registry holds a weak reference to `service`, which itself owns the registry.
     pub fn register_sampler<S: Send + Sync + 'static>(
         self,
         context: &NodeContext,
         service: &Arc<S>,
-        read_samples: impl Fn(&S) -> Samples + Send + Sync + 'static,
+        read_samples: impl Fn(&S) -> Samples<V> + Send + Sync + 'static,
     ) {
         let service = Arc::downgrade(service);
         let read_samples =
@@ -45,28 +72,23 @@ impl SampledMetric {
     }
 }
 
-struct Sampler {
-    metric: SampledMetric,
-    read_samples: Box<dyn Fn() -> Samples + Send + Sync>,
+struct Sampler<V> {
+    metric: SampledMetric<V>,
+    read_samples: Box<dyn Fn() -> Samples<V> + Send + Sync>,
 }
 
-impl fmt::Debug for Sampler {
+impl<V> fmt::Debug for Sampler<V> {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        self.metric.fmt(formatter)
+        formatter.write_str(self.metric.name)
     }
 }
 
-impl Collector for Sampler {
+impl<V: 'static> Collector for Sampler<V> {
     fn encode(&self, mut encoder: DescriptorEncoder) -> fmt::Result {
-        let SampledMetric { name, help, kind } = self.metric;
+        let SampledMetric { name, help, kind, encode_value } = self.metric;
         let mut family = encoder.encode_descriptor(name, help, None, kind)?;
-        for (labels, value) in (self.read_samples)() {
-            let series = family.encode_family(&labels)?;
-            match kind {
-                MetricType::Counter => ConstCounter::new(value).encode(series)?,
-                _ => ConstGauge::new(value as i64).encode(series)?,
-            }
-        }
-        Ok(())
+        (self.read_samples)()
+            .into_iter()
+            .try_for_each(|(labels, value)| encode_value(value, family.encode_family(&labels)?))
     }
 }

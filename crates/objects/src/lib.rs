@@ -16,6 +16,7 @@
 //!     access_key_id: Some("branchline".to_owned()),
 //!     secret_access_key: Some(Secret::new("example")),
 //!     ca_file: None,
+//!     kms_key_id: None,
 //!     allow_plaintext: false,
 //!     added_latency: LatencyProfile::S3,
 //! };
@@ -80,6 +81,8 @@ pub struct ObjectStoreConfig {
     pub secret_access_key: Option<Secret>,
     /// PEM certificates of authorities to trust besides the system's.
     pub ca_file: Option<PathBuf>,
+    /// The service encrypts each new object with this KMS key. Without it, the bucket's default encryption applies.
+    pub kms_key_id: Option<String>,
     /// Lets a node use an `http` endpoint off loopback. It saves CPU, and is off because all data is then readable on
     /// the network. Turn it on in a network that is already encrypted; see journal/node-tls.md.
     #[serde(default)]
@@ -110,6 +113,11 @@ fn configure_client(config: &ObjectStoreConfig, endpoint: &str, environment: Env
         // verifies a signed payload, whereas some ignore checksum headers.
         .with_unsigned_payload(false)
         .with_client_options(build_client_options(config, endpoint)?);
+    let builder = match &config.kms_key_id {
+        // Without a bucket key, each ranged read would also be a request to KMS.
+        Some(key_id) => builder.with_sse_kms_encryption(key_id).with_bucket_key(true),
+        None => builder,
+    };
     add_credentials(builder, config, environment)
 }
 

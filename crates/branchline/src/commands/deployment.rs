@@ -60,6 +60,9 @@ pub struct CreateArguments {
     /// The host name in --object-store includes the bucket, as in https://BUCKET.s3.REGION.amazonaws.com
     #[arg(long)]
     virtual_hosted_style: bool,
+    /// The KMS key with which the object store encrypts new objects [default: the bucket's default encryption]
+    #[arg(long, value_name = "KEY", value_parser = clap::builder::NonEmptyStringValueParser::new())]
+    kms_key_id: Option<String>,
     /// Store no key: each node uses its environment, web identity, container credentials or instance role
     #[arg(long)]
     use_credential_chain: bool,
@@ -136,6 +139,7 @@ impl CreateArguments {
                 bucket: self.bucket.clone(),
                 region: self.region.clone(),
                 virtual_hosted_style: self.virtual_hosted_style,
+                kms_key_id: self.kms_key_id.clone(),
                 access_key_id: read_key_part("AWS_ACCESS_KEY_ID")?,
                 secret_access_key: read_key_part("AWS_SECRET_ACCESS_KEY")?.map(Secret::new),
                 // An S3 server on one of the hosts can then use that host's certificate.

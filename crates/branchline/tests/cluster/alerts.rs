@@ -1,16 +1,18 @@
-//! The alert rules refer only to metrics that the nodes export.
+//! The alert rules and the dashboard refer only to metrics that the nodes export.
 
 use branchline_local_cluster::Role;
 
 use crate::harness::{TestCluster, wait_until};
 
 const RULES: &str = include_str!("../../../../deploy/alerts.yml");
+const DASHBOARD: &str = include_str!("../../../../deploy/dashboard.json");
 
 #[tokio::test]
-async fn every_metric_of_an_alert_is_exported() {
+async fn every_metric_of_an_alert_or_panel_is_exported() {
     let cluster = TestCluster::start_with_arguments(&["--tls"]).await;
     cluster.create_database("shop", &[]).await;
-    let words = RULES.split(|character: char| !character.is_ascii_alphanumeric() && character != '_');
+    let text = format!("{RULES}{}", serde_json::from_str::<serde_json::Value>(DASHBOARD).unwrap());
+    let words = text.split(|character: char| !character.is_ascii_alphanumeric() && character != '_');
     let metrics: Vec<_> = words.filter(|word| word.starts_with("branchline_")).collect();
     assert!(!metrics.is_empty());
     for metric in metrics {

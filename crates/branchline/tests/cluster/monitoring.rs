@@ -83,6 +83,17 @@ async fn metrics_name_only_branches_with_an_endpoint() {
     assert!(read_wal_bytes("main").await.unwrap() > initial_bytes + 100_000.0);
     assert_eq!(read_wal_bytes("test").await, None);
 
+    let commit_count = r#"branchline_branch_commit_seconds_count{database="shop",branch="main"}"#;
+    let initial_count = cluster.read_samples(Role::ComputeAgent, commit_count).await[0];
+    for statement in
+        ["INSERT INTO items VALUES (0)", "SELECT 1", "BEGIN; INSERT INTO items VALUES (0); ROLLBACK"].repeat(50)
+    {
+        client.batch_execute(statement).await.unwrap();
+    }
+    // Autovacuum and the agent add a few commits.
+    let added_count = cluster.read_samples(Role::ComputeAgent, commit_count).await[0] - initial_count;
+    assert!((50.0..100.0).contains(&added_count), "added_count={added_count}");
+
     let availability = r#"branchline_endpoint_available{database="shop",endpoint="reads",branch="test"}"#;
     let wait_for_availability = async |expected: &[f64]| {
         wait_until(availability, async || cluster.read_samples(Role::Controller, availability).await == expected).await

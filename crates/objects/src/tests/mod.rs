@@ -19,6 +19,7 @@ fn build_config(server: &MockServer) -> ObjectStoreConfig {
         access_key_id: Some("configured".to_owned()),
         secret_access_key: Some(Secret::new("secret")),
         ca_file: None,
+        kms_key_id: None,
         allow_plaintext: false,
         added_latency: LatencyProfile::None,
     }
@@ -105,6 +106,19 @@ async fn virtual_hosted_style_omits_the_bucket_from_paths() {
         let requests = server.list_requests();
         assert!(requests[0].starts_with(expected[0]) && requests[1].starts_with(expected[1]), "{requests:?}");
     }
+}
+
+#[tokio::test]
+async fn only_uploads_name_the_kms_key() {
+    let server = MockServer::start("http", |_, _| format_response(200, "")).await;
+    let (store, _) =
+        open_with_key(&ObjectStoreConfig { kms_key_id: Some("alias/shop".into()), ..build_config(&server) });
+    store.put(&"object".into(), "".into()).await.unwrap();
+    read_object(&store).await.unwrap();
+    let requests = server.list_requests();
+    assert!(requests[0].contains("x-amz-server-side-encryption-aws-kms-key-id: alias/shop"), "{requests:?}");
+    // Amazon refuses a read that has these headers.
+    assert!(!requests.last().unwrap().contains("x-amz-server-side-encryption"), "{requests:?}");
 }
 
 /// Answers as STS, a container's agent or an instance metadata service, with a key that is named after the provider.
