@@ -5,9 +5,9 @@
 
 #![allow(unsafe_code)]
 
+use std::cell::Cell;
 use std::ffi::c_void;
-use std::sync::atomic::AtomicBool;
-use std::sync::atomic::Ordering::Relaxed;
+use std::time::Instant;
 
 use branchline_compute_shared::Backend;
 use branchline_postgres_format::{RECORD_HEADER_SIZE, RecordHeader};
@@ -23,8 +23,10 @@ use crate::{admission, early_release, late_cancellation, pipeline, without_xid};
 /// They are installed in each library when it is loaded.
 pub static IMPORTS: &[Interception] = define_interceptions!(register_callback_after_check => [RegisterXactCallback]);
 
-/// The transaction has written, and may commit. A later refusal could not undo what an extension has done since.
-static HAS_PASSED_CHECK: AtomicBool = AtomicBool::new(false);
+thread_local! {
+    /// Set once the transaction has written, and may commit. A later refusal could not undo what an extension has done since.
+    static PASSED_CHECK_AT: Cell<Option<Instant>> = const { Cell::new(None) };
+}
 
 /// PostgreSQL runs the newest callback first, and that of `postgres_fdw` commits the remote transaction.
 fn register_callback_after_check(call: Call) -> usize {
@@ -40,13 +42,13 @@ fn register_callback_after_check(call: Call) -> usize {
 /// Raises an error if this server must not commit the transaction's writes.
 extern "C" fn check_commit(event: sys::XactEvent, _: *mut c_void) {
     let is_due = matches!(event, sys::XACT_EVENT_PRE_COMMIT | sys::XACT_EVENT_PRE_PREPARE) && find_server().is_some();
-    if is_due && !HAS_PASSED_CHECK.load(Relaxed) {
+    if is_due && PASSED_CHECK_AT.get().is_none() {
         crate::replies::check_implicit_commit();
         crate::unlogged::wait_for_copy();
         // The agent reads sequences and writes time barriers while it moves an endpoint or releases the server.
         if has_transaction_id() || (without_xid::has_writes() && !is_agent_session()) {
             admission::check_transaction_may_write();
-            HAS_PASSED_CHECK.store(true, Relaxed);
+            PASSED_CHECK_AT.set(Some(Instant::now()));
         }
     }
     crate::outcome::observe_commit(event);
@@ -94,11 +96,12 @@ pub fn handle_transaction_event(event: sys::XactEvent) {
 
 /// Runs once the transaction is aborted, or durable on the quorum.
 pub fn finish_transaction(is_committed: bool) {
-    let has_written = HAS_PASSED_CHECK.swap(false, Relaxed);
+    let passed_check_at = PASSED_CHECK_AT.take();
     without_xid::clear_state();
     early_release::finish_transaction(is_committed);
     pipeline::finish_transaction();
-    if is_committed && has_written {
+    if is_committed && let Some(start_time) = passed_check_at {
+        get_server().get_commit_times().record_commit(start_time.elapsed());
         late_cancellation::defer_cancellation();
         crate::session_state::record_finished_write();
     }
