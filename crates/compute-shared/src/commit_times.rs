@@ -31,10 +31,10 @@ impl CommitTimes {
         self.total_micros.load(Relaxed) as f64 / 1e6
     }
 
-    /// Returns each bucket's inclusive upper bound in seconds, and its own count. The last bound is `f64::MAX`.
+    /// Returns each bucket's inclusive upper bound in seconds, and its own count. The last bound is infinite.
     pub fn list_buckets(&self) -> Vec<(f64, u64)> {
         let bounds = (0..BUCKET_COUNT - 1).map(|index| (FIRST_BOUND_MICROS << index) as f64 / 1e6);
-        bounds.chain([f64::MAX]).zip(self.counts.iter().map(|count| count.load(Relaxed))).collect()
+        bounds.chain([f64::INFINITY]).zip(self.counts.iter().map(|count| count.load(Relaxed))).collect()
     }
 }
 

@@ -17,7 +17,7 @@ type Samples<V> = Vec<(MetricLabels, V)>;
 
 pub struct HistogramSample {
     pub sum: f64,
-    /// Each bucket's upper bound and its own count. The last bound is `f64::MAX`.
+    /// Each bucket's upper bound and its own count. The last bound is infinite.
     pub buckets: Vec<(f64, u64)>,
 }
 

@@ -83,7 +83,7 @@ async fn metrics_name_only_branches_with_an_endpoint() {
     assert!(read_wal_bytes("main").await.unwrap() > initial_bytes + 100_000.0);
     assert_eq!(read_wal_bytes("test").await, None);
 
-    let commit_count = r#"branchline_branch_commit_seconds_count{database="shop",branch="main"}"#;
+    let commit_count = r#"branchline_branch_commit_seconds_bucket{le="+Inf",database="shop",branch="main"}"#;
     let initial_count = cluster.read_samples(Role::ComputeAgent, commit_count).await[0];
     for statement in
         ["INSERT INTO items VALUES (0)", "SELECT 1", "BEGIN; INSERT INTO items VALUES (0); ROLLBACK"].repeat(50)
