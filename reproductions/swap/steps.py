@@ -1,5 +1,6 @@
 """Swaps that wait, are forced, or meet a fault in one of their steps."""
 
+import contextlib
 import json
 import os
 import shutil
@@ -358,6 +359,44 @@ def check_forced_swap_rolls_back_transaction_with_catalog_lock(context):
     run_statement(connection, "SELECT pg_logical_emit_message(false, 'flush', '', true)")
     swap = cluster.run_command("swap", "shop", "--force", "--timeout", "15s", timeout_seconds=90)
     assert_equal(f"exit code of {swap}", swap.exit_code, 0)
+
+
+def find_startup_process(cluster):
+    for name in cluster.list_nodes("compute-agent"):
+        for process in cluster.list_processes(name):
+            with contextlib.suppress(psutil.Error):
+                if "startup" in " ".join(process.cmdline()).split():
+                    return process
+    return None
+
+
+@define_case(timeout_seconds=120)
+def check_promotion_that_waits_for_a_core_restarts_no_server(context):
+    """Trigger: the replacement's startup process gets almost no CPU for 8 s after the handover. Control: it gets CPU."""
+    cluster = context.start_cluster(*FAST_STORAGE_FLAGS)
+    connection = context.open_connection(cluster.create_database("shop"))
+    # It runs on the other host, and so in the replacement's scheduling group.
+    competitor = context.open_connection(cluster.create_database("reports"))
+    run_statement(competitor, "DO 'BEGIN END'")
+    # A promotion resets each unlogged relation, so it needs several time slices.
+    tables = "".join(f"CREATE UNLOGGED TABLE sessions_{index} AS SELECT 1;" for index in range(500))
+    run_statement(connection, tables)
+    run_statement(connection, "BEGIN; CREATE TABLE orders ()")
+    swap = start_thread(cluster.run_command, "swap", "shop", timeout_seconds=100)
+    startup = wait_until(lambda: find_startup_process(cluster), 60)
+    require_condition(startup, "the replacement has not started")
+    request_path = Path(f"/proc/{startup.pid}/cwd/promote")
+    run_statement(connection, "COMMIT")
+    if context.should_inject_fault:
+        wait_until(lambda: request_path.exists() or swap.done(), 60, 0.001)
+        with contextlib.suppress(ProcessLookupError):
+            os.sched_setscheduler(startup.pid, os.SCHED_IDLE, os.sched_param(0))
+            for pid in (startup.pid, competitor.info.backend_pid):
+                os.sched_setaffinity(pid, {min(os.sched_getaffinity(0))})
+            try_statement(competitor, "SET statement_timeout = '8s'; DO 'BEGIN LOOP END LOOP; END'")
+    assert_equal(f"exit code of {swap.result()}", swap.result().exit_code, 0)
+    assert_equal("unlogged rows", try_statement(connection, "TABLE sessions_0"), [(1,)])
+    return f"pause_micros={swap.result().value['swap']['pause_micros']}"
 
 
 def wait_for_exit(process):

@@ -154,6 +154,7 @@ impl Gateway {
         }
 
         let login = Login { parameters, keys, connector: self.backend_connector.clone() };
+        let wait = self.begin_login_wait(&route);
         let mut backend = match self.claim_early_backend(early_backend, &route, &login).await {
             Some(result) => result?,
             None => {
@@ -162,6 +163,7 @@ impl Gateway {
                 run_while_connected(&mut relay.client, open_backend).await?
             }
         };
+        drop(wait);
         let application_name = get_parameter(&login.parameters, "application_name").unwrap_or_default();
         let handle = Arc::new(SessionHandle {
             activity: self.registry.create_activity((route.get_database(), &role, &application_name)),
@@ -197,6 +199,7 @@ impl Gateway {
         kind: LoginStep,
         start_attempt: impl Fn(Target) -> F,
     ) -> SqlResult<T> {
+        let _wait = self.begin_login_wait(route);
         let mut attempts = self.start_attempts(route);
         loop {
             let target = attempts.wait_for_target().await?;

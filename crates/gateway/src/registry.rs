@@ -64,6 +64,8 @@ pub struct Progress {
     pub reader_locks: Option<Vec<RelationLock>>,
     /// Why the last replacement server refused the session's login or state.
     pub login_refusal: Option<String>,
+    /// The backend has not yet answered the requests that restore the session's state.
+    pub is_restoration_unconfirmed: bool,
     /// The session has ended with an error.
     pub has_failed: bool,
 }

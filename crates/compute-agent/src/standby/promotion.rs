@@ -5,16 +5,17 @@ use std::time::Duration;
 
 use branchline_metadata::records::{ComputeRecord, ComputeSpec, ReaderPinRecord};
 use branchline_rpc::calls::agent::PromoteStandby;
-use branchline_rpc::calls::swap_timeouts::PROMOTION_TIMEOUT;
+use branchline_rpc::calls::swap_timeouts::{BUSY_PROMOTION_TIMEOUT, PROMOTION_TIMEOUT};
 use branchline_types::{BranchId, Error, LogPosition, Result};
 use rustix::process::Signal;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep};
 
 use super::feed::{WalFeed, WalTail};
 use super::server::Standby;
 use crate::blocking::run_blocking;
 use crate::handover::ServerHandover;
 use crate::primary::Primary;
+use crate::processes::{is_runnable, list_child_pids, read_process_file};
 use crate::records::Records;
 use crate::role::Assignment;
 use crate::server::Server;
@@ -23,6 +24,7 @@ use crate::stopwatch::Stopwatch;
 use crate::writer::WalWriter;
 
 const RECORDING_RETRY_DELAY: Duration = Duration::from_millis(20);
+const POLL_INTERVAL: Duration = Duration::from_millis(250);
 
 impl Standby {
     /// Continues the log at the handover's end, and makes PostgreSQL a primary there.
@@ -40,9 +42,9 @@ impl Standby {
             server.shared.get_granted_catalog_lease().set_state(handover.catalog);
             end_recovery(&server, &feed, &writer, &session, end, &mut stopwatch).await
         };
-        let build_error = |_| Error::unavailable(format!("the promotion took over {PROMOTION_TIMEOUT:?}"));
         let result = tokio::select! {
-            result = timeout(PROMOTION_TIMEOUT, promote_postgres) => result.map_err(build_error).flatten(),
+            result = promote_postgres => result,
+            error = wait_for_promotion_timeout(server.postmaster.get_pid()) => Err(error),
             error = server.postmaster.wait_for_failure() => Err(error),
             error = server.postmaster.wait_for_stop_signal() => Err(error),
             error = writer.wait_for_failure() => Err(error),
@@ -54,6 +56,20 @@ impl Standby {
         tracing::info!("promoted the standby:{stopwatch}");
         Ok(Primary { server, writer, switch_report: Some(call.report), reader_pids: OnceLock::new() })
     }
+}
+
+async fn wait_for_promotion_timeout(postmaster_pid: u32) -> Error {
+    let is_startup_process =
+        |pid: &u32| read_process_file(*pid, "cmdline").split([' ', '\0']).any(|word| word == "startup");
+    let (start_time, mut idle_duration) = (Instant::now(), Duration::ZERO);
+    while idle_duration < PROMOTION_TIMEOUT && start_time.elapsed() < BUSY_PROMOTION_TIMEOUT {
+        sleep(POLL_INTERVAL).await;
+        let startup_pid = list_child_pids(postmaster_pid).into_iter().find(is_startup_process);
+        if !is_runnable(postmaster_pid) && !startup_pid.is_some_and(is_runnable) {
+            idle_duration += POLL_INTERVAL;
+        }
+    }
+    Error::unavailable(format!("the promotion took over {:.1?}", start_time.elapsed()))
 }
 
 /// Returns once `server` has replayed the log up to its `end`, and accepts writes through `writer`.

@@ -17,12 +17,12 @@ use std::time::Duration;
 
 use branchline_compute_shared::FLUSH_WAL_SQL;
 use branchline_rpc::RpcClient;
-use branchline_rpc::calls::agent::{AttemptSwitch, PromoteStandby, SwitchOutcome};
+use branchline_rpc::calls::agent::{AttemptSwitch, PrimaryState, ProbePrimary, PromoteStandby, SwitchOutcome};
 use branchline_rpc::calls::dependencies::DEPENDENCY_CALL_TIMEOUT;
 use branchline_rpc::calls::gateway::*;
 use branchline_rpc::calls::swap_timeouts::*;
 use branchline_types::{Error, Result};
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use self::backends::SpareBackends;
 use self::drain::{DrainOptions, DrainOutcome, JobHold, drain_transactions};
@@ -241,10 +241,20 @@ impl Attempt<'_> {
                 _ => Err(Error::unavailable("a third server has become the primary")),
             }
         };
+        let address = &self.call.replacement_address;
+        let wait_for_timeout = async {
+            let probe = ProbePrimary { compute: promotion.compute };
+            sleep(PROMOTION_CALL_TIMEOUT - CALL_TIMEOUT).await;
+            while tokio::join!(self.rpc.send_call(address, &probe, CALL_TIMEOUT), sleep(CALL_TIMEOUT)).0
+                == Ok(PrimaryState::Switching)
+            {}
+            Err(Error::unavailable("the replacement did not confirm its promotion in time"))
+        };
         tokio::select! {
             biased;
-            result = self.rpc.send_call(&self.call.replacement_address, promotion, PROMOTION_CALL_TIMEOUT) => result,
+            result = self.rpc.send_call(address, promotion, BUSY_PROMOTION_TIMEOUT + CALL_TIMEOUT) => result,
             result = wait_for_record => result,
+            result = wait_for_timeout => result,
         }
     }
 

@@ -25,7 +25,9 @@ pub async fn complete_summary(
         return Ok(summarize_restart("a server failed during the swap"));
     };
     let impact = collect_client_impact(controller, &GetClientImpact { branch, replacement: id }).await;
-    summary.ended_connections.extend(report.blockers.iter().chain(&report.unmovable).map(ToString::to_string));
+    summary
+        .ended_connections
+        .extend(report.blockers.iter().chain(&report.unmovable).chain(&impact.refused).map(ToString::to_string));
     summary.ended_processes.extend(report.direct_connections.iter().map(ToString::to_string));
     Ok(SwapSummary {
         connection_count: report.connection_count,

@@ -151,10 +151,12 @@ impl ForwardedCall for GetClientImpact {
     }
 
     fn merge_response(&self, total: &mut ClientImpact, source: &Attachment, response: Result<ClientImpact>) {
-        let ClientImpact { longest_wait, rolled_back } = response.unwrap_or_default();
+        let ClientImpact { longest_wait, rolled_back, refused } = response.unwrap_or_default();
+        let limit_list = |unmovable| source.limit_report(SwapReport { unmovable, ..Default::default() }).unmovable;
         total.add_impact(ClientImpact {
             longest_wait: longest_wait.min(MAX_REPORTED_DURATION),
-            rolled_back: source.limit_report(SwapReport { unmovable: rolled_back, ..Default::default() }).unmovable,
+            rolled_back: limit_list(rolled_back),
+            refused: limit_list(refused),
         });
     }
 }

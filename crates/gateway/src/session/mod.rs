@@ -128,6 +128,7 @@ impl<'a> Session<'a> {
         self.gateway.registry.update_progress(self.handle, |progress| {
             progress.target = backend.map(|backend| backend.target.clone());
             progress.reader_locks = None;
+            progress.is_restoration_unconfirmed = self.unconfirmed_departure.is_some();
             progress.cancel_target = backend.map(|backend| backend.cancel_target.clone()).unwrap_or_default();
         });
     }
@@ -136,6 +137,12 @@ impl<'a> Session<'a> {
         self.gateway.metrics.failed_moves.inc();
         let message = format!("terminating connection: it cannot move to another server, because {reason}");
         SqlError::create_fatal(sqlstate::ADMIN_SHUTDOWN, message)
+    }
+
+    fn report_refusal(&self, error: &SqlError) -> SqlError {
+        let reason = format!("the new server answered: {error}");
+        self.handle.record_refusal(reason.clone());
+        self.build_move_error(reason)
     }
 
     /// Returns when the connection must move, or `None` when the client has left.
@@ -241,6 +248,7 @@ impl<'a> Session<'a> {
                 RelayExit::Lendable => self.lend_socket(&mut backend).await?,
                 RelayExit::Restored => {
                     self.handle.activity.lock().impact.end_wait();
+                    self.handle.progress.lock().is_restoration_unconfirmed = false;
                     let departure = self.unconfirmed_departure.take().expect("a restoration follows a departure");
                     self.report_parameters(&departure.parameters, &mut backend).await?;
                 }
@@ -284,7 +292,7 @@ impl<'a> Session<'a> {
             && !(error.is_transient() && self.rewind_requests().is_some())
         {
             self.relay.tracker.discard_pending();
-            return Err(self.build_move_error(format!("the new server answered: {error}")));
+            return Err(self.report_refusal(&error));
         }
         if !self.relay.tracker.has_pending_requests()
             && let Some(departure) = self.unconfirmed_departure.take()

@@ -155,7 +155,7 @@ impl Session<'_> {
             Err(error) if error.is_transient() || error.has_code(sqlstate::TOO_MANY_CONNECTIONS) => {
                 return Ok(Err(error));
             }
-            Err(error) => return Err(self.build_move_error(format!("the new server answered: {error}"))),
+            Err(error) => return Err(self.report_refusal(&error)),
         };
         self.check_movable(departure, Some(target))?;
         let backend = self.complete_move(departure, arrival).await?;

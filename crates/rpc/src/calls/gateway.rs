@@ -115,16 +115,19 @@ impl GetClientImpact {
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct ClientImpact {
-    /// From a request's arrival at the gateway until a backend could run it.
+    /// From a request's arrival at the gateway until a backend could run it, or the longest step of a login.
     pub longest_wait: Duration,
     /// The connections whose transactions a forced drain has rolled back.
     pub rolled_back: Vec<ConnectionReport>,
+    /// The connections that the new server has refused only after the switch.
+    pub refused: Vec<ConnectionReport>,
 }
 
 impl ClientImpact {
     pub fn add_impact(&mut self, other: Self) {
         self.longest_wait = self.longest_wait.max(other.longest_wait);
         self.rolled_back.extend(other.rolled_back);
+        self.refused.extend(other.refused);
     }
 }
 
