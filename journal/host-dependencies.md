@@ -45,6 +45,7 @@ Each attempt of a swap logged in to every database, and gave up after 3 s. The b
 `ALTER DATABASE ... RENAME` filled `max_connections` within a minute (`server_without_xids_is_restored_after_its_last_commit_and_swapped`).
 The agent waits for a lock on the database itself in `pg_locks` before it logs in. Waiting also for locks on its catalogs made
 `VACUUM FULL pg_largeobject` block a swap, and missed the first login. `LoginLimit` bounds all of the agent's logins instead.
+A lock on a shared catalog blocks every login, so the shim reports its holder before a login reads any catalog.
 
 ## Catalogs that were not read
 

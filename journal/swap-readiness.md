@@ -64,5 +64,11 @@ Release builds on [an idle 32-core machine](cost-of-fixes.md#from-204a753-to-32e
 In the last run on three cores, all 122 statements over 1 s ended in the 3 s after the switch. Idle sessions restore their state at once then, and the
 old backends exit, here on the same three cores. We did not separate those two costs.
 
-Once, with 380 busy connections and five clusters on those cores, a promotion exceeded its 4 s and the old server restarted. The same
-test passed beside fewer clusters.
+The longer swap on a saturated host is the chosen trade-off. The earlier 12 s ended while clients still waited for up to 24 s.
+
+## A promotion that waits for a core
+
+Once, with 380 busy connections and five clusters on those cores, a promotion exceeded its 4 s and the old server restarted. A longer
+fixed timeout would also delay the restart after a hung host. So the 4 s now exclude the time in which the startup process or the
+postmaster is runnable, up to 30 s, and the old agent waits for as long as the new one reports that it is switching. In
+`promotion_that_waits_for_a_core_restarts_no_server`, a pause of 7.8 s kept the connection and the unlogged rows.

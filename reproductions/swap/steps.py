@@ -361,6 +361,19 @@ def check_forced_swap_rolls_back_transaction_with_catalog_lock(context):
     assert_equal(f"exit code of {swap}", swap.exit_code, 0)
 
 
+@define_case(timeout_seconds=150)
+def check_forced_swap_ends_holder_of_shared_catalog_lock(context):
+    """Trigger: an idle transaction has locked pg_authid, which blocks every login. Control: it has locked a table."""
+    cluster = context.start_cluster(*FAST_STORAGE_FLAGS)
+    connection = context.open_connection(cluster.create_database("shop"))
+    pid = connection.info.backend_pid
+    run_statement(connection, "CREATE TABLE orders ()")
+    run_statement(connection, f"BEGIN; LOCK {'pg_authid' if context.should_inject_fault else 'orders'}")
+    swap = cluster.run_command("swap", "shop", "--force", "--timeout", "1s", timeout_seconds=120)
+    assert_equal(f"exit code of {swap}", swap.exit_code, 0)
+    assert_true(f"pid {pid} " in str(swap.value["swap"]), f"{swap.value['swap']} does not name {pid=}")
+
+
 def find_startup_process(cluster):
     for name in cluster.list_nodes("compute-agent"):
         for process in cluster.list_processes(name):
@@ -385,15 +398,17 @@ def check_promotion_that_waits_for_a_core_restarts_no_server(context):
     swap = start_thread(cluster.run_command, "swap", "shop", timeout_seconds=100)
     startup = wait_until(lambda: find_startup_process(cluster), 60)
     require_condition(startup, "the replacement has not started")
-    request_path = Path(f"/proc/{startup.pid}/cwd/promote")
+    request_path = f"/proc/{startup.pid}/cwd/promote"
     run_statement(connection, "COMMIT")
     if context.should_inject_fault:
-        wait_until(lambda: request_path.exists() or swap.done(), 60, 0.001)
-        with contextlib.suppress(ProcessLookupError):
+        wait_until(lambda: os.path.exists(request_path) or swap.done(), 60, 0.001)
+        with contextlib.suppress(ProcessLookupError, PermissionError):
             os.sched_setscheduler(startup.pid, os.SCHED_IDLE, os.sched_param(0))
             for pid in (startup.pid, competitor.info.backend_pid):
                 os.sched_setaffinity(pid, {min(os.sched_getaffinity(0))})
             try_statement(competitor, "SET statement_timeout = '8s'; DO 'BEGIN LOOP END LOOP; END'")
+            os.sched_setaffinity(startup.pid, os.sched_getaffinity(0))
+            os.sched_setscheduler(startup.pid, os.SCHED_OTHER, os.sched_param(0))
     assert_equal(f"exit code of {swap.result()}", swap.result().exit_code, 0)
     assert_equal("unlogged rows", try_statement(connection, "TABLE sessions_0"), [(1,)])
     return f"pause_micros={swap.result().value['swap']['pause_micros']}"

@@ -384,6 +384,7 @@ declare_postgres_interface! {
         SLOT_DATA_OFFSET = "offsetof(ReplicationSlot, data)";
         SLOT_DATA_SIZE = "sizeof(ReplicationSlotPersistentData)";
         SLOT_SIZE = "sizeof(ReplicationSlot)";
+        STANDBY_LOCK_SIZE = "sizeof(xl_standby_lock)";
         SNAPSHOT_REGISTRATION_COUNT_OFFSET = "offsetof(SnapshotData, regd_count)";
         STATUS_CLIENT_ADDRESS_OFFSET = "offsetof(PgBackendStatus, st_clientaddr.addr)";
         STRING_ASSIGN_HOOK_OFFSET = "offsetof(struct config_string, assign_hook)";
@@ -554,6 +555,7 @@ declare_postgres_interface! {
         sigjmp_buf {}
         sigset_t {}
         text {}
+        xl_standby_lock { xid: TransactionId, relOid: Oid }
     }
 
     callbacks {
@@ -687,6 +689,7 @@ declare_postgres_interface! {
             max_block_bytes: usize
         ) -> *mut MemoryContextData;
         fn Async_Listen(channel: *const c_char);
+        fn BackendXidGetPid(xid: TransactionId) -> c_int;
         fn BeginInternalSubTransaction(name: *const c_char);
         fn BufferGetBlockNumber(buffer: c_int) -> BlockNumber;
         fn BufferGetLSNAtomic(buffer: c_int) -> XLogRecPtr;
@@ -743,6 +746,7 @@ declare_postgres_interface! {
         fn GetRecordedFreeSpace(relation: *mut RelationData, block: BlockNumber) -> usize;
         fn GetRedoRecPtr() -> XLogRecPtr;
         fn GetRunningTransactionData() -> *mut RunningTransactionsData;
+        fn GetRunningTransactionLocks(count: *mut c_int) -> *mut xl_standby_lock;
         fn GetSessionUserId() -> Oid;
         fn GetSysCacheOid(cache: c_int, column: AttrNumber, key1: Datum, key2: Datum, key3: Datum, key4: Datum) -> Oid;
         fn GetTempNamespaceState(schema: *mut Oid, toast_schema: *mut Oid);

@@ -332,6 +332,7 @@ pub const SLOT_DATABASE_OFFSET: usize = 64;
 pub const SLOT_DATA_OFFSET: usize = 24;
 pub const SLOT_DATA_SIZE: usize = 184;
 pub const SLOT_SIZE: usize = 288;
+pub const STANDBY_LOCK_SIZE: usize = 12;
 pub const SNAPSHOT_REGISTRATION_COUNT_OFFSET: usize = 68;
 pub const STATUS_CLIENT_ADDRESS_OFFSET: usize = 56;
 pub const STRING_ASSIGN_HOOK_OFFSET: usize = 168;
@@ -749,4 +750,9 @@ impl config_real {
 impl dlist_node {
     pub const prev: Field<Self, *mut dlist_node> = Field::new(0);
     pub const next: Field<Self, *mut dlist_node> = Field::new(8);
+}
+
+impl xl_standby_lock {
+    pub const xid: Field<Self, TransactionId> = Field::new(0);
+    pub const relOid: Field<Self, Oid> = Field::new(8);
 }

@@ -8,7 +8,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use branchline_compute_shared::Backend;
 use branchline_postgres_format::TIME_BARRIER_NAME;
-use branchline_types::{AGENT_BARRIER_USER, AGENT_OVERRIDE_USER, Lsn};
+use branchline_types::{AGENT_BARRIER_USER, AGENT_LOCKS_USER, AGENT_OVERRIDE_USER, Lsn};
 
 use crate::backend::CurrentProcess;
 use crate::errors::{UNABLE_TO_CONNECT, raise_error};
@@ -36,7 +36,22 @@ pub fn begin_login(mask: *const libc::sigset_t) {
     } else if host == b"[local]" && user == AGENT_BARRIER_USER.as_bytes() && !is_in_recovery() {
         write_time_barrier();
         raise_error(sys::FATAL, UNABLE_TO_CONNECT, "the agent's login ends after its time barrier".to_owned());
+    } else if host == b"[local]" && user == AGENT_LOCKS_USER.as_bytes() {
+        raise_error(sys::FATAL, UNABLE_TO_CONNECT, format_exclusive_locks());
     }
+}
+
+fn format_exclusive_locks() -> String {
+    let mut count = 0;
+    // SAFETY: it reads only shared memory, and needs no transaction.
+    let locks = unsafe { sys::GetRunningTransactionLocks(&mut count) };
+    // SAFETY: the array has `count` elements.
+    let format_lock = |index| unsafe {
+        let lock = locks.byte_add(index * sys::STANDBY_LOCK_SIZE);
+        let pid = sys::BackendXidGetPid(sys::xl_standby_lock::xid.read_value(lock));
+        format!("{pid}:{} ", sys::xl_standby_lock::relOid.read_value(lock))
+    };
+    (0..count as usize).map(format_lock).collect()
 }
 
 fn write_time_barrier() {

@@ -5,6 +5,8 @@
 pub const AGENT_OVERRIDE_USER: &str = "branchline agent (override)____________________________________";
 /// Writes a time barrier without reading any catalog, and then ends the login with SQLSTATE 08001.
 pub const AGENT_BARRIER_USER: &str = "branchline agent (time barrier)";
+/// Ends the login in the same way. The message has the PID and the relation's OID of each exclusive lock, as `PID:OID ...`.
+pub const AGENT_LOCKS_USER: &str = "branchline agent (locks)";
 /// On a token's branch, the server's command line has this setting, with the name of the token's role.
 pub const TOKEN_ROLE_SETTING: &str = "branchline.token_role";
 

@@ -1,12 +1,12 @@
-//! Ends the users' transactions that keep the agent from changing a branch's roles.
+//! Finds and ends the users' transactions that block the agent's logins or its changes of roles.
 
 use std::time::Duration;
 
-use branchline_types::{CatalogText, Result};
+use branchline_types::{AGENT_LOCKS_USER, CatalogText, Result};
 use tokio::time::sleep;
 use tokio_postgres::Client;
 
-use super::{AdminSessions, convert_sql_error, query_json};
+use super::{AdminSessions, FIRST_NORMAL_OID, convert_sql_error, query_json};
 
 /// An ordinary change of a role commits much sooner.
 const BLOCKER_TIMEOUT: Duration = Duration::from_secs(1);
@@ -30,6 +30,17 @@ impl AdminSessions {
             result = session.batch_execute(statements) => result.map_err(convert_sql_error),
             result = end_blockers => result,
         }
+    }
+
+    /// Returns the backends with an exclusive lock on a catalog, even if that blocks every login. A prepared transaction has PID 0.
+    pub async fn list_catalog_locker_pids(&self) -> Result<Vec<u32>> {
+        let error = self.log_in(AGENT_LOCKS_USER, b"", "").await?.err();
+        let message = error.as_ref().and_then(|error| error.as_db_error()).map_or("", |error| error.message());
+        let parse_lock = |lock: &str| {
+            let (pid, relation) = lock.split_once(':')?;
+            (relation.parse::<u32>().ok()? < FIRST_NORMAL_OID).then_some(pid.parse().ok()?)
+        };
+        Ok(message.split(' ').filter_map(parse_lock).collect())
     }
 
     async fn end_blockers(&self, blocked_pid: i32) -> Result<()> {

@@ -134,7 +134,7 @@ impl Attempt<'_> {
     async fn handle_catalog_locks(&self, mut outcome: SwitchOutcome) -> Result<SwitchOutcome> {
         let (SwitchOutcome::NotReady(cause) | SwitchOutcome::Blocked(cause)) = &mut outcome else { return Ok(outcome) };
         let should_terminate = self.is_force_due();
-        let lockers = list_catalog_lockers(&self.primary.server.admin, should_terminate).await;
+        let lockers = list_catalog_lockers(&self.primary.server, should_terminate).await;
         if lockers.is_empty() {
             return Ok(outcome);
         }

@@ -55,7 +55,7 @@ pub async fn preview_switch(rpc: &RpcClient, compute: &Compute, call: &PreviewSw
     gateways.send_notification(&ResumeConnections { branch, server: None }, CALL_TIMEOUT).await;
     drop(guard);
     let mut report = report?;
-    match list_catalog_lockers(&server.admin, false).await {
+    match list_catalog_lockers(server, false).await {
         lockers if lockers.is_empty() => add_processes(server, &mut report).await?,
         lockers => report.blockers.extend(lockers),
     }

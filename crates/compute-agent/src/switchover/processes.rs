@@ -4,10 +4,15 @@ use branchline_compute_shared::{ProcessClass, SharedServer};
 use branchline_rpc::calls::gateway::{ConnectionReport, SwapReport};
 use branchline_rpc::calls::swap_timeouts::CALL_TIMEOUT;
 use branchline_types::{CatalogText, Error, NodeName, Result};
+use rustix::process::{Pid, Signal, kill_process};
 use tokio::time::timeout;
 use tokio_postgres::Client;
 
-use crate::admin::{AdminSessions, FIRST_NORMAL_OID, query_json};
+use crate::admin::{FIRST_NORMAL_OID, query_json};
+use crate::processes::{list_child_pids, read_process_file};
+use crate::server::Server;
+
+const LOCKER_REASON: &str = "it has locked a system catalog";
 
 /// `condition` selects rows of `pg_stat_get_activity`. Planning a query of a table would need a lock on `pg_statistic`.
 async fn list_processes(session: &Client, condition: &str, reason: &str) -> Result<Vec<ConnectionReport>> {
@@ -70,9 +75,9 @@ impl Processes<'_> {
     }
 }
 
-/// Returns the holders of the locks that can block every login to their database, here and on a replacement. It returns none
-/// if a lock on a shared catalog blocks this login too.
-pub async fn list_catalog_lockers(admin: &AdminSessions, should_terminate: bool) -> Vec<ConnectionReport> {
+/// Returns the holders of the locks that can block every login to their database, here and on a replacement.
+pub async fn list_catalog_lockers(server: &Server, should_terminate: bool) -> Vec<ConnectionReport> {
+    let admin = &server.admin;
     let listing = async {
         let session = match admin.open_unfenced_session_in("template1").await? {
             Some(session) => session,
@@ -83,11 +88,33 @@ pub async fn list_catalog_lockers(admin: &AdminSessions, should_terminate: bool)
             AND relation < {FIRST_NORMAL_OID} AND mode = 'AccessExclusiveLock' AND granted))"
         );
         let action = if should_terminate { "pg_terminate_backend(pid)" } else { "true" };
-        list_processes(&session, &format!("CASE WHEN {condition} THEN {action} END"), "it has locked a system catalog")
-            .await
+        list_processes(&session, &format!("CASE WHEN {condition} THEN {action} END"), LOCKER_REASON).await
     };
     match timeout(CALL_TIMEOUT, listing).await {
         Ok(Ok(lockers)) => lockers,
-        _ => Vec::new(),
+        _ => list_lockers_without_login(server, should_terminate).await,
     }
+}
+
+/// A lock on a shared catalog blocks every login, so the process titles must stand in for `pg_stat_activity`.
+async fn list_lockers_without_login(server: &Server, should_terminate: bool) -> Vec<ConnectionReport> {
+    let Ok(Ok(locker_pids)) = timeout(CALL_TIMEOUT, server.admin.list_catalog_locker_pids()).await else {
+        return Vec::new();
+    };
+    let mut reports = Vec::new();
+    // The server must not make the agent signal any other process.
+    for pid in list_child_pids(server.postmaster.get_pid()).into_iter().filter(|pid| locker_pids.contains(pid)) {
+        let client_address = read_process_file(pid, "cmdline").trim_end_matches(['\0', ' ']).to_owned();
+        let backend_pid = pid.cast_signed();
+        if let Some(pid) = Pid::from_raw(backend_pid).filter(|_| should_terminate) {
+            kill_process(pid, Signal::TERM).ok();
+        }
+        reports.push(ConnectionReport {
+            client_address,
+            backend_pid,
+            reason: LOCKER_REASON.into(),
+            ..Default::default()
+        });
+    }
+    reports
 }

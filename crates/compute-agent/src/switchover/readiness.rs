@@ -24,7 +24,7 @@ const MAX_CATCH_UP_ROUND_TRIPS: u32 = 4;
 const POLL_INTERVAL: Duration = Duration::from_millis(25);
 /// An attempt reports the replacement's progress after this time.
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(500);
-/// A promotion resets each one. If it exceeds `PROMOTION_TIMEOUT`, the old server restarts and empties them all.
+/// A promotion resets each one. If it times out, the old server restarts and empties them all.
 const MAX_UNLOGGED_RELATION_COUNT: usize = 10_000;
 
 pub struct Replacement<'a> {
