@@ -88,7 +88,4 @@ Size-doubling tiers below the horizon were rejected on paper: their amplificatio
 Bytes alone do not show a dropped table or a released pin. The estimate adds the partitions that a range deletion covers,
 and the released share of what the last fold kept for pins.
 
-## Not built
-
-A fold is one job over the whole shard. Folding by key range would bound the work that a restart loses, and the temporary
-space. Layer reuse gives part of that gain, because untouched layers are not rewritten.
+Merges and folds are divided [by key range](range-compaction.md).

@@ -21,7 +21,8 @@ On the order workload, a flushed run of 67 MB has 142 kB of indexes in memory, a
 A key's history continues in another block only at an image, so a read needs one block per run. The first index had 16
 bytes per block, with the block's first LSN. Only continuation blocks need that LSN, and the others now take 6 bytes.
 
-A manifest that listed layers would have about 60,000 entries and be rewritten by each flush. It lists runs instead, and
+A manifest that listed layers would have about 60,000 entries and be rewritten by each flush. It lists runs instead
+([or their changes](range-compaction.md#manifests)), and
 each run has a directory object. That makes a completely cold read three rounds instead of two.
 
 ## Block size and codec
@@ -77,3 +78,17 @@ Its writeback can stall a log server on the same disk. The worst `fdatasync` of 
 
 I did not add pacing. It forces every short-lived layer to the disk and ties flushes to its speed, to help a layout that
 production should avoid. The documentation asks for separate disks.
+
+## Cold reads
+
+`examples/cold_storage.rs` reads 512 MB of random pages with one delta each, from a store with 30 ms of latency and no bandwidth limit. Three alternating
+runs on 4 cores of a busy machine:
+
+|Read|Without|With|
+|---|---|---|
+|Point read, and a preload of the index copies|1.96–2.00 rounds, 62–64 ms|1.00 rounds, 32 ms|
+|Scan with 8 MB in flight, and readahead|127–128 MB/s|436, 646 and 934 MB/s, with no more bytes read|
+
+Reading whole layers ahead would also fetch history and superseded images. The readahead instead walks the indexes for the next keys as a read
+does, and requests only those blocks. Its first version loaded the missing indexes batch by batch. Without preloaded indexes it reached 283–292 MB/s,
+and the scan overtook it and fetched 17% of the bytes twice. It now loads them in one round. That change was not measured apart from the preload.

@@ -12,7 +12,8 @@ reads of an unrelated table failed for 132 s. With a month of WAL, that computes
 |Require an operator for a long rewind|Rejected: the WAL can expire meanwhile|
 |Upload the disk cache's copy under the same name|Chosen as the first step. It needs no WAL and no new manifest|
 |Ingest the run's LSN range into a private branch, and exchange the run|Chosen. It reuses ingest, bulk loads and merges unchanged|
-|Rebuild only the layer's keys|Not built. Ingest reads other keys, as for a copy of a database, and it must decode the same WAL anyway|
+|Rebuild only the layer's keys|Added with [range jobs](range-compaction.md). It decodes the same WAL, but stores no other page. If ingest reads one, as for a copy of a database, the read is refused and the rebuild starts over with all keys|
+|Upload an earlier version from the bucket, or the secondary's cached copy|Added before the rebuild. They are the only sources for an import|
 
 A manifest's durable LSN now never falls, which removed the transaction that protected a rewind from WAL deletion
 ([deletion-barrier.md](deletion-barrier.md)), and its steps in the cleanup model. A rebuild that loses its WAL changes nothing.
@@ -29,3 +30,24 @@ Three other dependencies on the damaged object had to go:
 
 With 9 GB of pages and 230 MB of WAL, one 3.4 MB layer was removed and the page servers restarted. In one run, no read of an unrelated table
 failed, and the run was rebuilt after 3 s. `outages_and_repairs_change_no_read` deletes a third of a branch's objects during the model's other steps.
+
+## The lost layer's other keys
+
+An index was stored only in its layer. After a loss, every key between the layer's first and last might have been in it, so an unchanged table
+between two changed ones was unreadable.
+
+|Option|Verdict|
+|---|---|
+|The key range of each relation in the directory|Rejected: unchanged pages of a changed table still fail|
+|All keys in the directory|Rejected: directories stay in memory, and a large shard has 5 GB of indexes|
+|A second object for each layer|Rejected: twice the objects and requests|
+|**One object with the index sections of up to 128 layers**|Chosen. It adds 0.10–0.16% to the written bytes, and a preload fetches all indexes with few requests|
+
+Three faults appeared on the way:
+
+- Ingest did not copy a value that the same batch changed. With few large transactions that was the case in every batch, so the chain
+  still reached the lost layer. The copy now includes the batch's changes.
+- The fault case still failed, on block 5 of `pg_class`. The session that wrote the two rows had also pruned that page, so the lost layer did have a
+  change of it. The case now vacuums `pg_class` first.
+- A rebuild named one of its temporary objects twice in a deletion. MinIO's reply then lacked a key, and the branch's deletions stopped for good.
+  The in-memory store accepts that, so only a cluster showed it.

@@ -9,7 +9,7 @@ use branchline_metadata::records::ManifestRecord;
 use branchline_page_store::{CleanupEffort, ManifestRegistry};
 use branchline_types::{BranchId, Lsn, Result};
 use futures::StreamExt;
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep};
 
 use crate::Node;
 use crate::shard::AttachedShard;
@@ -22,31 +22,44 @@ const ORPHAN_SCAN_INTERVAL_PER_SHARD: Duration = Duration::from_secs(900);
 const MAX_ORPHAN_SCAN_ATTEMPTS: u32 = 10;
 const MAX_CONCURRENT_BRANCHES: usize = 8;
 
-/// Cleans up whenever that can reclaim more than before, so an idle shard makes no requests between orphan scans.
+/// A fold can take hours, so the orphan scans do not wait for cleanup.
 pub async fn run_maintenance(shard: Arc<AttachedShard>) {
-    let mut next_orphan_scan = Instant::now();
-    let mut cleaned_limits = None;
+    tokio::join!(run_cleanups(&shard), run_orphan_scans(&shard));
+}
+
+/// Cleans up whenever that can reclaim more than before, and otherwise only as often as orphans are scanned.
+async fn run_cleanups(shard: &Arc<AttachedShard>) {
+    let (mut cleaned_limits, mut due_time) = (None, Instant::now());
     loop {
-        tokio::time::sleep(CHECK_INTERVAL).await;
+        sleep(CHECK_INTERVAL).await;
         let limits = Some(shard.summarize_cleanup_limits());
-        let is_scan_due = next_orphan_scan <= Instant::now();
-        if limits == cleaned_limits && !is_scan_due {
-            continue;
-        }
-        // A branch that fails must not keep the others' orphans, nor make them be listed again and again.
-        let mut result = shard.clean_history(CleanupEffort::Economical).await;
-        if is_scan_due {
-            result = result.and(shard.remove_orphans().await);
-            let shard_count =
-                shard.node.shard_maps.get_record(&shard.registry.database).map_or(1, |map| map.shards.len());
-            next_orphan_scan = Instant::now() + ORPHAN_SCAN_INTERVAL_PER_SHARD * shard_count as u32;
-        }
-        cleaned_limits = limits.filter(|_| result.is_ok());
-        if let Err(error) = result {
-            shard.node.metrics.failed_cleanups.inc();
-            tracing::warn!(database = %shard.registry.database, shard = %shard.get_record().id, %error, "cleanup failed");
+        if limits != cleaned_limits || due_time <= Instant::now() {
+            let is_clean = report_outcome(shard, shard.clean_history(CleanupEffort::Economical).await);
+            (cleaned_limits, due_time) = (limits.filter(|_| is_clean), Instant::now() + compute_scan_interval(shard));
         }
     }
+}
+
+async fn run_orphan_scans(shard: &AttachedShard) {
+    sleep(CHECK_INTERVAL).await;
+    loop {
+        report_outcome(shard, shard.remove_orphans().await);
+        sleep(compute_scan_interval(shard)).await;
+    }
+}
+
+fn compute_scan_interval(shard: &AttachedShard) -> Duration {
+    let shard_count = shard.node.shard_maps.get_record(&shard.registry.database).map_or(1, |map| map.shards.len());
+    ORPHAN_SCAN_INTERVAL_PER_SHARD * shard_count as u32
+}
+
+/// Returns true if `result` is a success.
+fn report_outcome(shard: &AttachedShard, result: Result<()>) -> bool {
+    if let Err(error) = &result {
+        shard.node.metrics.failed_cleanups.inc();
+        tracing::warn!(database = %shard.registry.database, shard = %shard.get_record().id, %error, "cleanup failed");
+    }
+    result.is_ok()
 }
 
 /// Visits every branch even if one fails, and returns the first error. A branch that is purged meanwhile is no error.

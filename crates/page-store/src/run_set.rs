@@ -14,6 +14,8 @@ use crate::run::Run;
 #[derive(Default)]
 pub(crate) struct RunSet {
     runs: Vec<Arc<Run>>,
+    /// The last key of each run, so that a search follows no pointer.
+    last_keys: Vec<Key>,
     /// The indexes of each sequence of runs with equal LSN ranges. Their keys are disjoint.
     groups: Vec<Range<usize>>,
 }
@@ -40,8 +42,8 @@ impl RunSet {
     #[inline]
     pub fn iterate_key_runs(&self, key: &Key) -> impl Iterator<Item = &Arc<Run>> {
         self.groups.iter().rev().filter_map(move |group| {
-            let runs = &self.runs[group.clone()];
-            let run = runs.get(runs.partition_point(|run| run.descriptor.keys.last < *key))?;
+            let index = self.last_keys[group.clone()].partition_point(|last_key| last_key < key);
+            let run = self.runs[group.clone()].get(index)?;
             (run.descriptor.keys.first <= *key).then_some(run)
         })
     }
@@ -77,6 +79,6 @@ impl FromIterator<Arc<Run>> for RunSet {
             let start = groups.last().map_or(0, |previous| previous.end);
             groups.push(start..start + group.len());
         }
-        Self { runs, groups }
+        Self { last_keys: runs.iter().map(|run| run.descriptor.keys.last).collect(), runs, groups }
     }
 }
