@@ -18,13 +18,14 @@ from reproductions.harness import (
     SERVICE_ROLES,
     CaseContext,
     Cluster,
+    require_condition,
     send_signal,
     start_thread,
     try_statement,
     wait_until,
 )
 from reproductions.support.disasters import kill_nodes_together
-from reproductions.support.nodes import count_etcd_requests
+from reproductions.support.nodes import count_degraded_epochs, count_etcd_requests
 from reproductions.support.wire import WireClient
 
 DATABASE_COUNT = int(os.environ.get("DATABASE_COUNT", "300"))
@@ -92,6 +93,7 @@ def run_outage(fleet: Fleet, names: list[str]) -> Measures:
     fleet.wait_for_commits()
     server_counts = list_loads(fleet.cluster)["compute-agent"]
     fleet.cluster.require_command("cluster", "up")
+    require_condition(wait_until(lambda: count_degraded_epochs(fleet.cluster) == 0, 300), "logs stay degraded")
     return {"server_counts": server_counts}
 
 

@@ -9,6 +9,7 @@ mod logins;
 mod metrics;
 mod probes;
 mod replacements;
+mod resends;
 mod restored_logs;
 mod server_balance;
 mod shards;

@@ -17,6 +17,7 @@ use tokio::time::{sleep, timeout};
 
 use super::StepRunner;
 use super::leader::Leadership;
+use super::resends::commit_with_resends;
 use crate::controller::Controller;
 
 const PROBE_INTERVAL: Duration = Duration::from_millis(200);
@@ -68,7 +69,7 @@ pub async fn run_probes(controller: &Arc<Controller>, leadership: &Arc<Leadershi
 async fn record_health(controller: &Controller, current: &Versioned<NodeRecord>, changed: NodeRecord) -> Result<()> {
     if changed != current.value {
         let transaction = Transaction::new().require_unchanged(current).put_record(&changed);
-        if controller.metadata.commit_transaction(transaction).await?.is_some() {
+        if commit_with_resends(&controller.metadata, transaction).await?.is_some() {
             let NodeRecord { name, is_reachable, faults, .. } = changed;
             tracing::warn!(node = %name, is_reachable, ?faults, "a node's health changed");
         }
