@@ -43,3 +43,9 @@ A refusal at first counted as a failure of the target host, which kept all serve
 
 Production does not fall back to the test pool when its own hosts are lost. Test hosts run the code of limited tokens, and an operator who
 separates them should not find production there after an outage.
+
+## Logs
+
+A writer kept its servers while they were healthy. It now also returns to those that rendezvous hashing selects, every 2 to 4 minutes, so it needs
+no controller and no knowledge of other logs. The hash is even only on average: with 150 replicas for each server, the standard deviation is 8% (computed).
+Choosing by counted load was not built, because writers that all see the same empty server would all move to it.

@@ -76,6 +76,8 @@ impl Backoff {
     }
 }
 
+const MIN_REBALANCE_DELAY: Duration = Duration::from_secs(120);
+
 struct Shared {
     context: NodeContext,
     logs: TableCache<LogRecord>,
@@ -88,6 +90,7 @@ struct Shared {
     readers: reader_groups::ReaderRegistry,
     is_test_branch: OnceLock<Box<dyn Fn(BranchId) -> bool + Send + Sync>>,
     writer_threads: WriterThreads,
+    min_rebalance_delay: OnceLock<Duration>,
 }
 
 /// Create one for each process. Clones share caches and connections.
@@ -114,7 +117,18 @@ impl LogClient {
             readers: Default::default(),
             is_test_branch: OnceLock::new(),
             writer_threads: Default::default(),
+            min_rebalance_delay: OnceLock::new(),
         })))
+    }
+
+    /// After it a healthy writer returns to the servers that it would choose anew, which gives added ones their share.
+    pub(crate) fn choose_rebalance_delay(&self) -> Duration {
+        self.0.min_rebalance_delay.get_or_init(|| MIN_REBALANCE_DELAY).mul_f64(rand::random_range(1.0..2.0))
+    }
+
+    #[cfg(test)]
+    pub(crate) fn set_min_rebalance_delay(&self, delay: Duration) {
+        self.0.min_rebalance_delay.set(delay).expect("no writer has started");
     }
 
     pub fn get_logs(&self) -> &TableCache<LogRecord> {

@@ -5,8 +5,9 @@ use std::time::Duration;
 
 use branchline_types::BranchId;
 
-use super::cluster::{Cluster, wait_until};
+use super::cluster::{Cluster, format_server_name, wait_until};
 use crate::Config;
+use crate::writer::placement::rank_servers;
 
 const DOMAIN_COUNT: usize = 3;
 const SERVER_COUNT: usize = 6;
@@ -63,4 +64,29 @@ async fn log_in_all_of_two_domains_is_not_degraded() {
     let end = writer.commit_transactions(5, 1000).await;
     cluster.client.archive_wal_up_to(branch, end.lsn).await.unwrap();
     wait_until(async || !(0..4).any(|index| cluster.has_degraded_epochs(index))).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn log_returns_to_a_restarted_server_while_it_commits() {
+    let mut cluster = Cluster::start_in_domains(SERVER_COUNT, DOMAIN_COUNT, Config::default()).await;
+    cluster.client.set_min_rebalance_delay(Duration::from_millis(50));
+    let branch = cluster.create_branch().await;
+    let mut writer = cluster.open_writer(branch).await;
+    let records = cluster.client.get_nodes().list_records(&());
+    let preferred = rank_servers(branch, records.iter().map(|record| &record.value), &[])[0];
+    let index = (0..SERVER_COUNT).find(|index| format_server_name(*index) == preferred.name).unwrap();
+    for is_running in [false, true] {
+        if is_running {
+            cluster.start_server(index).await
+        } else {
+            cluster.stop_server(index).await
+        }
+        wait_until(async || {
+            writer.commit_transactions(1, 100).await;
+            cluster.list_members(branch).await.contains(&index) == is_running
+                && BTreeSet::from_iter(list_domains(&cluster, branch).await).len() == DOMAIN_COUNT
+        })
+        .await;
+    }
+    cluster.verify_wal(branch, &writer.wal).await;
 }

@@ -7,7 +7,7 @@ mod handover;
 mod io_thread;
 mod link;
 mod migration;
-mod placement;
+pub(crate) mod placement;
 mod recorder;
 mod source;
 mod supervisor;

@@ -2,6 +2,7 @@
 
 use std::hash::{DefaultHasher, Hash, Hasher};
 
+use branchline_metadata::placement::compute_rank;
 use branchline_metadata::records::{NodeRecord, NodeRole};
 use branchline_types::{BranchId, NodeName};
 
@@ -31,8 +32,8 @@ pub fn spread_servers<'a>(ranked: &[&'a NodeRecord], count: usize) -> Vec<&'a No
     let mut chosen = Vec::<&NodeRecord>::new();
     while chosen.len() < count {
         let get_cost = |server: &NodeRecord| {
-            let neighbor_count = chosen.iter().filter(|other| other.failure_domain == server.failure_domain).count();
-            (server.is_draining, !server.is_reachable, neighbor_count)
+            let peer_domains = chosen.iter().map(|other| other.failure_domain.as_str());
+            compute_rank((server.is_draining, !server.is_reachable), &server.failure_domain, peer_domains, ())
         };
         let Some(index) = (0..remaining.len()).min_by_key(|&index| get_cost(remaining[index])) else { break };
         chosen.push(remaining.remove(index));

@@ -53,15 +53,18 @@ pub struct Supervisor {
     pub failed_servers: HashMap<NodeName, (EpochKey, Instant)>,
 }
 
-/// Returns the best set of connected servers in `ranked`, if it is better than the current one.
-fn find_better_replicas(state: &State, ranked: &[&NodeRecord]) -> Option<Vec<EpochReplica>> {
+/// Returns the best set of connected servers in `ranked`, if it is better than the current one. With `is_rebalancing`, another
+/// set that is as good suffices.
+fn find_better_replicas(state: &State, ranked: &[&NodeRecord], is_rebalancing: bool) -> Option<Vec<EpochReplica>> {
     let is_connected_member = |server: &&NodeRecord| {
         let mut replicas = state.protocol.get_replicas().iter();
         replicas.any(|replica| replica.node == server.name && replica.state == ReplicaState::Connected)
     };
     let current_score = Score::new(&ranked.iter().copied().filter(is_connected_member).collect::<Vec<_>>());
     let (replicas, score) = select_replicas(ranked, |node| state.links.get(node));
-    (replicas.len() >= QUORUM_SIZE && score > current_score).then_some(replicas)
+    let has_new_server = replicas.iter().any(|replica| !state.protocol.has_replica_on(&replica.node));
+    let is_better = score > current_score || (is_rebalancing && has_new_server && score == current_score);
+    (replicas.len() >= QUORUM_SIZE && is_better).then_some(replicas)
 }
 
 /// True if no set of servers could be better than the writer's healthy replicas.
@@ -90,10 +93,11 @@ impl Supervisor {
     }
 
     async fn repair_epochs(&mut self) {
+        let mut is_rebalance_due = false;
         while self.transport.state.lock().protocol.get_failure().is_none() {
             let archived_lsn = self.client.get_archived_cursor(self.branch).get_lsn();
             self.transport.state.lock().protocol.set_archived_lsn(archived_lsn);
-            if let Err(error) = self.repair_epoch().await {
+            if let Err(error) = self.repair_epoch(std::mem::take(&mut is_rebalance_due)).await {
                 tracing::warn!(branch = %self.branch, %error, "cannot move to other log servers");
             }
             sleep(MIN_REPAIR_INTERVAL).await;
@@ -106,6 +110,7 @@ impl Supervisor {
             tokio::select! {
                 () = transport.degraded.notified() => {}
                 () = wait_for_next_repair => {}
+                () = sleep(client.choose_rebalance_delay()) => is_rebalance_due = true,
             }
         }
     }
@@ -146,22 +151,24 @@ impl Supervisor {
     }
 
     /// Reconnects lost replicas, and moves to a new epoch if a better set of servers is available.
-    async fn repair_epoch(&mut self) -> Result<()> {
+    async fn repair_epoch(&mut self, is_rebalance_due: bool) -> Result<()> {
         let members = self.classify_members();
         let nodes = self.client.get_nodes();
         let transport = &self.transport;
-        if has_best_servers(&self.client, transport) {
+        let is_rebalancing = has_best_servers(&self.client, transport);
+        if is_rebalancing && !is_rebalance_due {
             return Ok(());
         }
         let records = nodes.list_records(&());
-        let mut ranked = rank_servers(self.branch, records.iter().map(|record| &record.value), &members.resumable);
+        let preferred_members = if is_rebalancing { &[] } else { &members.resumable[..] };
+        let mut ranked = rank_servers(self.branch, records.iter().map(|record| &record.value), preferred_members);
         ranked.retain(|server| self.is_candidate(&server.name, &members));
         ranked.sort_by_key(|server| members.failed.contains(&server.name));
         let connected = transport.state.lock().links.keys().cloned().collect();
         let thread = transport.state.lock().thread.clone();
         let insert_link = |link| transport.update_state(|state| state.insert_link(link));
         self.connector.connect_servers(&thread, &ranked, connected, insert_link).await;
-        if find_better_replicas(&transport.state.lock(), &ranked).is_none() {
+        if find_better_replicas(&transport.state.lock(), &ranked, is_rebalancing).is_none() {
             return Ok(());
         }
         // While a proposal is undecided, commits need two quorums. Make none if etcd could not decide it.
@@ -183,7 +190,8 @@ impl Supervisor {
             }
             return Err(missing.error);
         }
-        let result = recorder.replace_epoch(transport, |state| find_better_replicas(state, &ranked)).await;
+        let result =
+            recorder.replace_epoch(transport, |state| find_better_replicas(state, &ranked, is_rebalancing)).await;
         self.recorded_log.send_replace(recorder.log.clone());
         result
     }
