@@ -32,6 +32,22 @@ An idle server woke its agent about 19 times a second, counted from the interval
 One timer for all servers was rejected: hundreds of checks at once would delay commits. The check of replication slots still polls,
 because cleanup relies on its period.
 
+## Measurements
+
+They are single runs of `benchmarks/fleet.sh` with 24 databases of three shards, on four cores of a saturated machine, with an unoptimized control plane.
+Only the counts carry over to other builds.
+
+|Measure|Result|
+|---|---|
+|etcd requests of an idle database|None above the noise of 0.03 a second. Cleanup and the scan for orphans still read a few records every 10 to 15 minutes|
+|Its CPU, before the log's connections were shared|6.9 millicores in the agent, 2.1 in page servers and 1.5 in log servers|
+|Its memory|41 MB, mostly in page servers and including their caches. In another run, turning off the allocator's huge pages saved 9 of 57 MB|
+|An even load after the loss of each domain in turn|206 s, with no client error|
+
+**The loss of a domain took up to 10.2 s.** It had held etcd's leader. etcd drops a write that it gets during an election, so the controller
+recorded the lost nodes only after its timeout of 5 s. Health records and leadership claims are conditional, and are now sent again after 1 s. The longest gap
+was then 7.3 and 6.1 s in two runs. A shorter timeout for all requests was not built, because it would fail them whenever etcd is slow.
+
 ## Two failures that were seen once
 
 `LSN went from 0/0 to 0/6214F8 during a bulk load` is the error of an import whose earlier attempt has committed meanwhile. An agent repeats the

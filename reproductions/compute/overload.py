@@ -49,16 +49,13 @@ class Tenants:
     def list_server_pids(self):
         return [self.cluster.wait_for_compute(f"{name}/main")["pid"] for name in self.uris]
 
-    def assert_commits_continue(self, names, commit_count, timeout_seconds=90):
+    def assert_commits_continue(self, names, commit_count):
         expected_counts = {name: len(self.writers[name].acknowledged_ids) + commit_count for name in names}
 
         def have_committed():
             return all(len(self.writers[name].acknowledged_ids) >= count for name, count in expected_counts.items())
 
-        assert_true(
-            wait_until(have_committed, timeout_seconds),
-            f"not all of {names} made {commit_count} commits in {timeout_seconds} s",
-        )
+        assert_true(wait_until(have_committed, 90), f"not all of {names} made {commit_count} commits in 90 s")
 
     def assert_no_disruption(self):
         for name, writer in self.writers.items():
