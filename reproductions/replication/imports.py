@@ -1,5 +1,6 @@
 """`database import` and its cutover."""
 
+import math
 import re
 import signal
 import time
@@ -41,6 +42,7 @@ from reproductions.support.replication import (
     start_source,
     wait_for_archive,
 )
+from reproductions.support.source_proxy import SourceProxy
 from reproductions.support.stock import StockServer, create_shared_directory, start_stock_server
 
 PREPARE, COMMIT_PREPARED = "PREPARE TRANSACTION 'pending'", "COMMIT PREPARED 'pending'"
@@ -587,21 +589,15 @@ def check_import_keeps_rows_of_database_whose_template_changes_during_copy(conte
         "CREATE TABLE events (id int, padding text) WITH (fillfactor = 10)",
         "INSERT INTO events SELECT generate_series(1, 10000), repeat('x', 500)",
     )
-    connection = context.open_connection(source.uri)
-    import_future = start_thread(start_import, cluster, source.uri)
-    query = "SELECT pid FROM pg_stat_progress_basebackup WHERE phase = 'streaming database files'"
-    rows = wait_until(lambda: run_statement(connection, query), 60, 0.001)
-    require_condition(rows, "the base backup was not observed")
-    sender = psutil.Process(rows[0][0])
-    sender.suspend()
-    try:
-        [(byte_count,)] = run_statement(connection, "SELECT backup_streamed FROM pg_stat_progress_basebackup")
-        require_condition(byte_count < 70_000_000, f"the table may be copied already: {byte_count=}")
-        strategy = "file_copy" if context.should_inject_fault else "wal_log"
-        run_statement(connection, f"CREATE DATABASE copy TEMPLATE seed STRATEGY {strategy}")
-        run_query(seed_uri, "DELETE FROM events", "CHECKPOINT")
-    finally:
-        sender.resume()
+    [(path,)] = run_query(seed_uri, "SELECT pg_relation_filepath('events')")
+    proxy = SourceProxy(context, source, 0)
+    import_future = start_thread(start_import, cluster, proxy.uri)
+    proxy.advance_copy(50)
+    require_condition(path not in str(proxy.indexes_by_read), f"the table at {path=} is copied already")
+    strategy = "file_copy" if context.should_inject_fault else "wal_log"
+    run_query(source.uri, f"CREATE DATABASE copy TEMPLATE seed STRATEGY {strategy}")
+    run_query(seed_uri, "DELETE FROM events", "CHECKPOINT")
+    proxy.set_read_limit(math.inf)
     if "file_copy" in str(import_future.exception(100)):
         start_import(cluster, source.uri)
     cluster.require_command("database", "cutover", "shop")
@@ -947,6 +943,9 @@ def check_refused_import_keeps_earlier_copy(context):
     node = cluster.require_command("database", "list-imports")[0]["node"]
     cluster.kill_node(node)
     require_condition(wait_until(lambda: not cluster.get_registered_nodes()[node]["reachable"], 20), "it is reachable")
+    require_condition(
+        wait_until(lambda: "unreachable" in str(describe_imports(cluster)), 60), "the import has not failed"
+    )
     run_query(source_uri, "SET allow_in_place_tablespaces = on", "CREATE TABLESPACE archive LOCATION ''")
     if context.should_inject_fault and cluster.run_command(*arguments).exit_code != REFUSED_EXIT_CODE:
         return

@@ -1,6 +1,7 @@
 //! The agent's command-line and file options.
 
 use std::path::PathBuf;
+use std::time::Duration;
 
 use branchline_metadata::records::Pool;
 use serde::Deserialize;
@@ -23,4 +24,13 @@ pub struct Config {
     /// Which servers this host runs: those of test branches, all others (production), or any
     #[arg(long, value_name = "any|production|test", default_value_t)]
     pub pool: Pool,
+    /// Time between the checkpoints of an import's copy, which an interruption repeats [default: 30000]
+    #[arg(long, value_name = "MILLISECONDS")]
+    pub import_checkpoint_millis: Option<u64>,
+}
+
+impl Config {
+    pub(crate) fn get_import_checkpoint_interval(&self) -> Duration {
+        Duration::from_millis(self.import_checkpoint_millis.unwrap_or(30_000))
+    }
 }

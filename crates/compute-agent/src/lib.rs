@@ -111,6 +111,7 @@ pub async fn run_service(mut context: NodeContext, listeners: Listeners, config:
     let Listeners { control, data } = listeners;
     let listen_address = data.local_addr()?.ip();
     drop(data);
+    let checkpoint_interval = config.get_import_checkpoint_interval();
     let agent = tokio::select! {
         agent = Agent::start(context.clone(), listen_address, config) => agent?,
         _ = terminations.recv() => return Ok(()),
@@ -128,7 +129,7 @@ pub async fn run_service(mut context: NodeContext, listeners: Listeners, config:
     };
     tokio::select! {
         result = context.serve_control(control, calls::build_routes(&agent).merge(import::build_routes(&agent))) => result,
-        Err(error) = branchline_import::follow_imports(&agent.cluster) => Err(error),
+        Err(error) = branchline_import::follow_imports(&agent.cluster, checkpoint_interval) => Err(error),
         never = agent.storage_probes.run_probes(|| agent.list_databases()) => match never {},
         never = agent.cluster.routes.ping_owners(context.issue_node_credential(), || agent.list_databases()) => match never {},
         never = dependencies::publish_host_versions(&agent.servers) => match never {},

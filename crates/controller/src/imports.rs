@@ -13,12 +13,14 @@ use futures::future::try_join_all;
 use crate::api::{CreateDatabase, CutOver, Import, ImportStage, StartImport};
 use crate::controller::{Controller, retry_until_timeout};
 use crate::databases::{self, PendingDatabase};
+use crate::limits::check_range;
 use crate::placement::{self, Priority};
 use crate::records::CreationRecord;
 use crate::request::RequestId;
 use crate::time_barrier::close_and_resolve_time;
 use crate::{computes, names};
 
+const MAX_JOB_COUNT: u64 = 64;
 const CALL_TIMEOUT: Duration = Duration::from_secs(60);
 /// A repair can rebuild indexes.
 const REPAIR_TIMEOUT: Duration = Duration::from_secs(3600);
@@ -39,17 +41,27 @@ pub fn describe_import(controller: &Controller, import: &ImportRecord) -> Import
     let state = match &import.state {
         ImportState::Finished { .. } => ImportStage::CuttingOver,
         ImportState::Failed { message } => ImportStage::Failed { message: message.clone() },
-        _ if !controller.nodes.get_record(&import.node).is_some_and(|node| node.is_reachable) => ImportStage::Failed {
+        _ if controller.get_liveness(&import.node).is_lost() => ImportStage::Failed {
             message: format!("{} is unreachable; start it again, or repeat the import", import.node),
         },
-        ImportState::Pending => ImportStage::Copying { copied_bytes: 0, total_bytes: 0 },
-        &ImportState::Copying { copied_bytes, total_bytes } => ImportStage::Copying { copied_bytes, total_bytes },
+        ImportState::Pending => ImportStage::Copying { copied_bytes: 0, total_bytes: 0, connection_error: None },
+        &ImportState::Copying { copied_bytes, total_bytes } => {
+            ImportStage::Copying { copied_bytes, total_bytes, connection_error: None }
+        }
+        ImportState::Following(state) if state.consistent_lsn.is_none() => {
+            let CopyProgress { copied_bytes, total_bytes, error } = state.copy_progress.clone();
+            ImportStage::Copying {
+                copied_bytes,
+                total_bytes,
+                connection_error: state.connection_error.clone().or(error),
+            }
+        }
         ImportState::Following(state) => {
             let lag_bytes = state.source_lsn.0.saturating_sub(state.imported_lsn.0);
             let connection_error = state.connection_error.clone();
-            match state.imported_lsn < state.consistent_lsn {
-                true => ImportStage::CatchingUp { lag_bytes, connection_error },
-                false => ImportStage::Following { lag_bytes, connection_error },
+            match state.is_consistent_at(state.imported_lsn) {
+                false => ImportStage::CatchingUp { lag_bytes, connection_error },
+                true => ImportStage::Following { lag_bytes, connection_error },
             }
         }
     };
@@ -60,6 +72,9 @@ pub fn describe_import(controller: &Controller, import: &ImportRecord) -> Import
 pub async fn start_import(controller: &Controller, request: &RequestId, options: &StartImport) -> Result<()> {
     let name = &options.database.name;
     names::validate_name("database", name)?;
+    if let Some(job_count) = options.job_count {
+        check_range("job_count", job_count.into(), 1..=MAX_JOB_COUNT)?;
+    }
     let build_transaction = || async {
         let previous = controller.metadata.get_record::<ImportRecord>(name).await?;
         // A failed import stays until the transaction that replaces it, because its agent may return.
@@ -79,6 +94,17 @@ pub async fn start_import(controller: &Controller, request: &RequestId, options:
         let node = placement::choose_compute_agent(controller, Priority::Production, None)?;
         let inspection = InspectSource { uri: options.source_uri.clone() };
         let source = controller.call_node(&node, &inspection, CALL_TIMEOUT).await?;
+        // Only its lost agent lets such an import get here.
+        if let Some(import) = previous.as_ref().filter(|import| matches!(import.state, ImportState::Following(_)))
+            && import.source_uri == options.source_uri
+            && list_changed_options(controller, import, options).await?.is_empty()
+        {
+            let transaction = placement::require_undrained(controller, Transaction::new(), &node).await?;
+            return Ok((
+                transaction.require_unchanged(import).put_record(&ImportRecord { node, ..import.value.clone() }),
+                (),
+            ));
+        }
         let mut database = databases::build_database_record(controller, &options.database);
         database.wal_segment_bytes = source.wal_segment_bytes;
         add_wal_size_defaults(&mut database);
@@ -101,6 +127,8 @@ pub async fn start_import(controller: &Controller, request: &RequestId, options:
             repairs: Default::default(),
             copied_templates: Default::default(),
             has_all_repairs: true,
+            job_count: options.job_count,
+            copy: CopyCheckpoint::default(),
         };
         let creation = CreationRecord {
             database: pending.database.id,
@@ -113,12 +141,15 @@ pub async fn start_import(controller: &Controller, request: &RequestId, options:
     request.commit_once(controller, "import", build_transaction).await
 }
 
-/// A repeated request attaches to `import`, so each option that it has must be in effect already.
-async fn check_options_are_stored(controller: &Controller, import: &ImportRecord, options: &StartImport) -> Result<()> {
+async fn list_changed_options(
+    controller: &Controller,
+    import: &ImportRecord,
+    options: &StartImport,
+) -> Result<Vec<&'static str>> {
     let id = import.branch.get_database();
     let database = controller.metadata.get_required::<DatabaseRecord>(&id).await?;
     let shard_map = controller.metadata.get_required::<ShardMapRecord>(&id).await?;
-    let CreateDatabase { name, retention_seconds, shard_count, stripe_blocks, cache_bytes, standby_count, settings } =
+    let CreateDatabase { name: _, retention_seconds, shard_count, stripe_blocks, cache_bytes, standby_count, settings } =
         &options.database;
     let comparisons = [
         ("retention", retention_seconds.is_some_and(|seconds| seconds != database.retention_seconds)),
@@ -128,9 +159,14 @@ async fn check_options_are_stored(controller: &Controller, import: &ImportRecord
         ("standby count", standby_count.is_some_and(|count| count != database.standby_count)),
         ("settings", settings.iter().any(|(name, value)| database.settings.get(name) != Some(value))),
         ("access rules", options.access_rules.is_some() && options.access_rules != database.access_rules),
+        ("job count", options.job_count.is_some() && options.job_count != import.job_count),
     ];
-    let differences: Vec<_> =
-        comparisons.into_iter().filter_map(|(option, differs)| differs.then_some(option)).collect();
+    Ok(comparisons.into_iter().filter_map(|(option, differs)| differs.then_some(option)).collect())
+}
+
+/// A repeated request attaches to `import`, so each option that it has must be in effect already.
+async fn check_options_are_stored(controller: &Controller, import: &ImportRecord, options: &StartImport) -> Result<()> {
+    let (name, differences) = (&import.name, list_changed_options(controller, import, options).await?);
     if differences.is_empty() {
         return Ok(());
     }

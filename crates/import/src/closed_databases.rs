@@ -10,6 +10,7 @@ use branchline_types::{PAGE_SIZE, Result, Secret};
 use tokio::time::timeout;
 
 use crate::connection::{SourceConnection, build_protocol_error, parse_column};
+use crate::source::is_branchline_server;
 
 const PG_PROC_OID: Oid = 1255;
 const C_LANGUAGE_OID: Oid = 13;
@@ -43,8 +44,8 @@ struct FunctionRow {
 
 pub async fn list_libraries(uri: &Secret, database_oid: &str) -> Result<Vec<String>> {
     let connection = &mut SourceConnection::connect(uri).await?;
-    // SQL cannot read a Branchline server's relation files. The imported server reports a library that its host lacks.
-    if connection.query_row("SELECT current_setting('branchline.route_version', true) IS NOT NULL").await? == ["t"] {
+    // The imported server reports a library that its host lacks.
+    if is_branchline_server(connection).await? {
         return Ok(Vec::new());
     }
     flush_recent_changes(uri, database_oid).await?;

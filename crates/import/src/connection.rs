@@ -4,10 +4,12 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use branchline_page_protocol::MAX_SMALL_FILE_BYTES;
 use branchline_types::{Error, Result, Secret};
-use bytes::{Bytes, BytesMut};
+use bytes::{Buf, Bytes, BytesMut};
 use postgres_protocol::authentication::md5_hash;
 use postgres_protocol::authentication::sasl::{ChannelBinding, SCRAM_SHA_256, ScramSha256};
+use postgres_protocol::escape::escape_literal;
 use postgres_protocol::message::backend::{DataRowBody, ErrorResponseBody, Header, Message};
 use postgres_protocol::message::frontend;
 use rustls_platform_verifier::ConfigVerifierExt;
@@ -24,7 +26,9 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
 const RECEIVE_TIMEOUT: Duration = Duration::from_secs(3600);
 const DEFAULT_PORT: u16 = 5432;
 const READ_BUFFER_BYTES: usize = 256 << 10;
-const MAX_MESSAGE_BYTES: i32 = 16 << 20;
+const MAX_MESSAGE_BYTES: i32 = 2 * MAX_SMALL_FILE_BYTES as i32;
+/// The signature, flags and extension length of a binary COPY, and the first row's column count.
+const COPY_PREFIX: &[u8] = b"PGCOPY\n\xFF\r\n\0\0\0\0\0\0\0\0\0\0\x01";
 const CANNOT_CONNECT_NOW_FIELD: &[u8] = b"\0C57P03\0";
 const COPY_BOTH_RESPONSE_TAG: u8 = b'W';
 /// Overrides what the source may have set for the role or the database.
@@ -146,6 +150,32 @@ impl SourceConnection {
         rows.first().and_then(|row| row.first_chunk().cloned()).ok_or_else(|| build_protocol_error("a row"))
     }
 
+    /// `path` is relative to the data directory. Returns `None` if the file does not exist.
+    pub async fn read_file(&mut self, path: &str) -> Result<Option<Bytes>> {
+        self.query_bytes(&format!("pg_read_binary_file({}, true)", escape_literal(path))).await
+    }
+
+    /// Like `read_file`. The result is shorter than `length` at the end of the file.
+    pub async fn read_file_range(&mut self, path: &str, offset: u64, length: usize) -> Result<Option<Bytes>> {
+        self.query_bytes(&format!("pg_read_binary_file({}, {offset}, {length}, true)", escape_literal(path))).await
+    }
+
+    /// Evaluates a `bytea` expression. Only COPY gives a simple query binary output.
+    async fn query_bytes(&mut self, expression: &str) -> Result<Option<Bytes>> {
+        self.run_command(&format!("COPY (SELECT {expression}) TO STDOUT (FORMAT binary)")).await?;
+        let malformed = || build_protocol_error("a binary row");
+        let mut row =
+            self.receive_copy_data().await?.filter(|row| row.starts_with(COPY_PREFIX)).ok_or_else(malformed)?;
+        while self.receive_copy_data().await?.is_some() {}
+        self.receive_rows().await?;
+        row.advance(COPY_PREFIX.len());
+        match row.try_get_i32() {
+            Ok(-1) => Ok(None),
+            Ok(length) if length as usize == row.len() => Ok(Some(row)),
+            _ => Err(malformed()),
+        }
+    }
+
     pub async fn receive_rows(&mut self) -> Result<Vec<Row>> {
         let mut rows = Vec::new();
         loop {
@@ -195,7 +225,10 @@ impl SourceConnection {
                 Some(Message::NoticeResponse(_) | Message::ParameterStatus(_)) => {}
                 Some(message) => return Ok(message),
                 None => {
-                    self.input.reserve(READ_BUFFER_BYTES);
+                    // The parser has reserved the rest of its message, and reserving more would copy the start.
+                    if self.input.len() == self.input.capacity() {
+                        self.input.reserve(READ_BUFFER_BYTES);
+                    }
                     let byte_count = timeout(RECEIVE_TIMEOUT, self.socket.read_buf(&mut self.input)).await;
                     if byte_count.map_err(|_| Error::unavailable("the source stopped answering"))?? == 0 {
                         return Err(Error::unavailable("the source closed the connection"));

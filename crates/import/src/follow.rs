@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use branchline_log::{LogWriter, WriterObserver};
 use branchline_metadata::Transaction;
-use branchline_metadata::records::{FollowState, ImportRecord, ImportState, LogRecord};
+use branchline_metadata::records::{FollowState, ImportRecord, LogRecord};
 use branchline_postgres_format::{Event, Record, ResourceManager, SegmentSize, WalDecoder};
 use branchline_types::{ComputeId, Error, LogPosition, Lsn, Result, Timestamp};
 use bytes::{Buf, BufMut, Bytes};
@@ -17,6 +17,7 @@ use crate::record::{Import, PROGRESS_INTERVAL};
 use crate::repair::{Repairs, collect_repairs};
 
 const MAX_UNCOMMITTED_BYTES: u64 = 32 << 20;
+const XLOG_FPW_CHANGE: u8 = 0x80;
 const XLOG_FPI_FOR_HINT: u8 = 0xA0;
 const WAL_LEVEL_MINIMAL: u32 = 0;
 /// Each status update asks for a reply, so a longer silence means that the source is unreachable.
@@ -138,7 +139,7 @@ impl Follower<'_> {
                         return Err(Error::unavailable(format!("the source has been silent for {SILENCE_TIMEOUT:?}")));
                     }
                     connection.send_copy_data(&encode_status_update(durable_lsn, true)).await?;
-                    self.import.report_progress(ImportState::Following(self.state.clone())).await;
+                    self.import.report_follow_state(self.state).await;
                 }
             }
         }
@@ -160,11 +161,13 @@ impl Follower<'_> {
         }
         let mut input = &message[..];
         let stored_counts = (self.repairs.len(), self.copied_templates.len());
+        let mut lacks_full_page_writes = false;
         while let Some(record) = self.decoder.decode_record(&mut input)? {
             // This also fails for a record that page servers cannot replay, such as one of an extension's own type.
             let event = record.decode_event()?;
             collect_repairs(&record, &event, &mut self.repairs)?;
-            let is_during_copy = record.start_lsn < self.state.consistent_lsn;
+            let is_during_copy = !self.state.is_consistent_at(record.start_lsn);
+            lacks_full_page_writes |= is_during_copy && shows_disabled_full_page_writes(&record, &event);
             // The copy was made from the template's pages in the base backup, which can have this later change.
             if is_during_copy && self.copied_templates.iter().any(|oid| changes_database(&record, &event, *oid)) {
                 return Err(Error::refused(
@@ -195,8 +198,17 @@ impl Follower<'_> {
             };
             self.import.update_record(extend_record).await?;
         }
+        if lacks_full_page_writes {
+            self.import.update_checkpoint(|checkpoint| checkpoint.lacks_full_page_writes = true).await?;
+        }
         self.writer.append_wal(lsn, &message)
     }
+}
+
+/// A change of the setting in either direction has a period without it on one side.
+fn shows_disabled_full_page_writes(record: &Record, event: &Event) -> bool {
+    matches!(event, Event::Checkpoint { checkpoint, .. } if !checkpoint.full_page_writes)
+        || (record.header.resource_manager == ResourceManager::XLOG && record.header.get_opcode() == XLOG_FPW_CHANGE)
 }
 
 /// Tells whether `record` changes the files of the database `oid`, apart from hint bits.

@@ -1,12 +1,13 @@
 //! A running import, and the updates of its record.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use branchline_cluster_client::ClusterClient;
-use branchline_metadata::records::{FollowState, ImportRecord, ImportState};
+use branchline_metadata::records::{CopyCheckpoint, CopyProgress, FollowState, ImportRecord, ImportState};
 use branchline_metadata::{TableCache, Transaction, Versioned};
-use branchline_types::{BranchId, Error, Result, Secret};
+use branchline_types::{BranchId, Error, Lsn, Result, Secret};
+use parking_lot::Mutex;
 
 pub const PROGRESS_INTERVAL: Duration = Duration::from_millis(250);
 
@@ -16,18 +17,24 @@ pub struct Import {
     pub name: String,
     pub branch: BranchId,
     pub source_uri: Secret,
+    pub checkpoint_interval: Duration,
+    /// The copy sets this field and the next. Only the follower writes the record's state, and includes them.
+    pub copy_progress: Mutex<CopyProgress>,
+    pub consistent_lsn: OnceLock<Lsn>,
 }
 
 impl Import {
     pub fn is_cutover_reached(&self, state: &FollowState) -> bool {
         let cutover_lsn = self.records.get_record(&self.name).and_then(|record| Some(record.cutover.as_ref()?.lsn));
-        cutover_lsn.is_some_and(|lsn| state.imported_lsn >= lsn.max(state.consistent_lsn))
+        cutover_lsn.is_some_and(|lsn| state.imported_lsn >= lsn) && state.is_consistent_at(state.imported_lsn)
     }
 
-    /// Fails if the import was canceled, also if another one has taken its name.
+    /// Fails if the import was canceled or has moved to another agent, also if another one has taken its name.
     pub async fn load_record(&self) -> Result<Versioned<ImportRecord>> {
         let record = self.cluster.context.metadata.get_record::<ImportRecord>(&self.name).await?;
-        record.filter(|record| record.branch == self.branch).ok_or_else(|| Error::fenced("the import was canceled"))
+        record
+            .filter(|record| record.branch == self.branch && record.node == self.cluster.context.name)
+            .ok_or_else(|| Error::fenced("the import was canceled or moved"))
     }
 
     pub async fn update_record(&self, change: impl Fn(&mut ImportRecord)) -> Result<()> {
@@ -45,6 +52,28 @@ impl Import {
 
     pub async fn update_state(&self, state: ImportState) -> Result<()> {
         self.update_record(|record| record.state = state.clone()).await
+    }
+
+    /// Fails once the source may have changed a page during the copy without logging its image. Redo would apply such a
+    /// change to a page that can have it already.
+    pub async fn update_checkpoint(&self, change: impl Fn(&mut CopyCheckpoint)) -> Result<()> {
+        self.update_record(|record| change(&mut record.copy)).await?;
+        let checkpoint = self.load_record().await?.copy;
+        if checkpoint.has_lost_backup_mode && checkpoint.lacks_full_page_writes {
+            return Err(Error::refused(
+                "the copy was interrupted, and cannot continue because the source has had full_page_writes=off",
+            ));
+        }
+        Ok(())
+    }
+
+    /// Adds the progress of the copy to `state`, and reports it.
+    pub async fn report_follow_state(&self, state: &mut FollowState) {
+        if state.consistent_lsn.is_none() {
+            state.consistent_lsn = self.consistent_lsn.get().copied();
+            state.copy_progress = self.copy_progress.lock().clone();
+        }
+        self.report_progress(ImportState::Following(state.clone())).await;
     }
 
     /// The import continues while etcd is down.

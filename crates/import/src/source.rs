@@ -19,7 +19,10 @@ pub async fn inspect_source(uri: &Secret) -> Result<SourceDescription> {
     let version = login.map(|connection| connection.server_version).map_err(convert_error)?;
     if version.split(|character: char| !character.is_ascii_digit()).next() != Some(&POSTGRES_MAJOR_VERSION.to_string())
     {
-        return refuse(format!("it runs PostgreSQL {version}; upgrade it to {POSTGRES_MAJOR_VERSION}, or use pg_dump"));
+        return refuse(format!(
+            "it runs PostgreSQL {version}, and only the pages of {POSTGRES_MAJOR_VERSION} can be copied; use logical \
+            replication as docs/import.md describes, or upgrade it first"
+        ));
     }
     let mut connection = SourceConnection::connect(uri).await.map_err(convert_error)?;
     let query = "SELECT session_user, current_setting('is_superuser'), pg_is_in_recovery(), \
@@ -70,6 +73,27 @@ pub async fn reconnect_to_source(uri: &Secret, state: &FollowState) -> Result<So
     check_identity(system_identifier, timeline, state).map(|()| connection)
 }
 
+/// Like `reconnect_to_source`, without a WAL sender.
+pub async fn open_session(uri: &Secret, state: &FollowState) -> Result<SourceConnection> {
+    let mut connection = SourceConnection::connect(uri).await?;
+    let query = "SELECT system_identifier, timeline_id \
+        FROM pg_control_system(), pg_split_walfile_name(pg_walfile_name(pg_current_wal_insert_lsn()))";
+    let rows = connection.run_command(query).await?;
+    check_identity(parse_column::<i64>(rows.first(), 0)? as u64, parse_column(rows.first(), 1)?, state)?;
+    Ok(connection)
+}
+
+/// Returns a flushed record boundary after every change that the source has logged.
+pub async fn flush_source_wal(connection: &mut SourceConnection, message_prefix: &str) -> Result<Lsn> {
+    let query = format!("SELECT pg_logical_emit_message(false, '{message_prefix}', '', true)");
+    parse_column(connection.run_command(&query).await?.first(), 0)
+}
+
+/// SQL cannot read the relation files of such a server.
+pub async fn is_branchline_server(connection: &mut SourceConnection) -> Result<bool> {
+    Ok(connection.query_row("SELECT current_setting('branchline.route_version', true) IS NOT NULL").await? == ["t"])
+}
+
 fn check_identity(system_identifier: u64, timeline: u32, state: &FollowState) -> Result<()> {
     if (system_identifier, timeline) != (state.system_identifier, state.timeline) {
         return Err(Error::refused(format!(
@@ -92,14 +116,8 @@ pub async fn find_cutover_lsn(cluster: &ClusterClient, name: &String, is_forced:
         if state.connection_error.is_some() {
             reserve_wal(&mut reconnect_to_source(&import.source_uri, state).await?).await?;
         }
-        let mut connection = SourceConnection::connect(&import.source_uri).await?;
-        let query = "SELECT system_identifier, timeline_id \
-            FROM pg_control_system(), pg_split_walfile_name(pg_walfile_name(pg_current_wal_insert_lsn()))";
-        let rows = connection.run_command(query).await?;
-        check_identity(parse_column::<i64>(rows.first(), 0)? as u64, parse_column(rows.first(), 1)?, state)?;
-        let rows =
-            connection.run_command("SELECT pg_logical_emit_message(false, 'branchline.cutover', '', true)").await?;
-        Ok::<_, Error>((parse_column::<Lsn>(rows.first(), 0)?, connection))
+        let mut connection = open_session(&import.source_uri, state).await?;
+        Ok::<_, Error>((flush_source_wal(&mut connection, "branchline.cutover").await?, connection))
     };
     match flush_wal.await {
         Ok((lsn, _)) if is_forced => Ok(lsn),
@@ -116,7 +134,7 @@ pub async fn find_cutover_lsn(cluster: &ClusterClient, name: &String, is_forced:
             };
             check_prepared_transactions(&mut connection, wait_for_follower).await.map(|()| lsn)
         }
-        Err(error) if state.imported_lsn < state.consistent_lsn => Err(error),
+        Err(error) if !state.is_consistent_at(state.imported_lsn) => Err(error),
         Err(_) if is_forced => Ok(state.imported_lsn),
         Err(_) if state.is_source_shut_down && !is_source_running(&import.source_uri).await => {
             check_imported_transactions(cluster, &import, state.imported_lsn).await.map(|()| state.imported_lsn)

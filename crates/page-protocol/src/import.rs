@@ -6,7 +6,7 @@ use std::path::Path;
 use std::time::Duration;
 
 use branchline_postgres_format::{BLOCKS_PER_SEGMENT_FILE, CONTROL_FILE_PATH, RelationPath};
-use branchline_types::{BranchId, Error, Key, Lsn, PAGE_SIZE, Result, ResultExt};
+use branchline_types::{BranchId, Error, HashRange, Key, Lsn, PAGE_SIZE, RelationFork, Result, ResultExt};
 use branchline_wire::Credential;
 use branchline_wire::blocking::Connection;
 
@@ -48,14 +48,15 @@ pub struct Importer {
     buffer: Vec<u8>,
 }
 
-/// Other files are disposable, or the compute agent generates them.
-fn is_stored_file(path: &str) -> bool {
+/// Tells whether storage keeps a file that is not a relation. The others are disposable, or the compute agent generates them.
+pub fn is_stored_file(path: &str) -> bool {
     let (directory, name) = path.rsplit_once('/').unwrap_or(("", path));
     matches!(
         path,
         CONTROL_FILE_PATH | "postgresql.auto.conf" | "pg_stat/pgstat.stat" | "pg_logical/replorigin_checkpoint"
     ) || matches!(name, "PG_VERSION" | "pg_filenode.map")
         || directory == "pg_twophase"
+        || parse_slru_path(path).is_some()
         || path == crate::TIMELINE_HISTORY_PATH
 }
 
@@ -68,12 +69,31 @@ impl Importer {
         lsn: Lsn,
         id: ImportId,
     ) -> Result<Self> {
+        Self::connect(routes, credential, |range| Request::BeginImport(ShardTarget { branch, range, lsn }, id))
+    }
+
+    /// Begins one [part](Request::BeginImportPart) of the import that `begin_import` completes with the same arguments.
+    pub fn begin_part(
+        routes: &ShardRoutes,
+        credential: &Credential,
+        branch: BranchId,
+        lsn: Lsn,
+        id: ImportId,
+    ) -> Result<Self> {
+        Self::connect(routes, credential, |range| Request::BeginImportPart(ShardTarget { branch, range, lsn }, id))
+    }
+
+    fn connect(
+        routes: &ShardRoutes,
+        credential: &Credential,
+        build_request: impl Fn(HashRange) -> Request<'static>,
+    ) -> Result<Self> {
         let mut shards = Vec::new();
         for route in &routes.shards {
             let mut shard =
                 ShardImport { connection: Connection::connect(&route.address, credential)?, pending_count: 0 };
             shard.connection.get_socket().set_read_timeout(Some(REPLY_TIMEOUT))?;
-            shard.send_request(&Request::BeginImport(ShardTarget { branch, range: route.range, lsn }, id))?;
+            shard.send_request(&build_request(route.range))?;
             shards.push(shard);
         }
         shards.iter_mut().try_for_each(|shard| shard.receive_replies(0))?;
@@ -83,36 +103,32 @@ impl Importer {
     /// `path` is relative to the data directory. `contents` stays unread for a file that storage does not keep.
     pub fn add_file(&mut self, path: &str, contents: impl Read) -> Result<()> {
         let result = match RelationPath::parse(path.as_bytes()) {
-            Some(relation_path) => self.add_relation_segment(relation_path, contents),
+            Some(RelationPath { file, segment }) => self.add_pages(file, segment * BLOCKS_PER_SEGMENT_FILE, contents),
             None => self.add_other_file(path, contents),
         };
         result.add_context(|| format!("importing {path}"))
     }
 
     fn add_other_file(&mut self, path: &str, mut reader: impl Read) -> Result<()> {
-        let segment = parse_slru_path(path);
-        if segment.is_none() && !is_stored_file(path) {
+        if !is_stored_file(path) {
             return Ok(());
         }
         // The server refuses a file over the limit.
         self.fill_buffer(&mut reader, MAX_SMALL_FILE_BYTES + 1)?;
         let contents = ByteString(&self.buffer);
-        let item = match segment {
+        let item = match parse_slru_path(path) {
             Some((slru, number)) => ImportItem::SlruSegment { slru, number, contents },
             None => ImportItem::File { path, contents },
         };
         self.shards[0].send_request(&Request::AddImportItem(item))
     }
 
-    fn add_relation_segment(
-        &mut self,
-        RelationPath { file, segment }: RelationPath,
-        mut reader: impl Read,
-    ) -> Result<()> {
-        let build_range_error = || Error::invalid_input(format!("segment={segment} exceeds the largest relation"));
-        let segment_start = segment.checked_mul(BLOCKS_PER_SEGMENT_FILE).ok_or_else(build_range_error)?;
+    /// Adds consecutive pages of a fork, and extends the fork to their end.
+    pub fn add_pages(&mut self, file: RelationFork, start_block: u32, mut reader: impl Read) -> Result<()> {
+        let build_range_error =
+            || Error::invalid_input(format!("the pages from start_block={start_block} exceed the largest relation"));
         let stripe_blocks = self.routes.stripe_size.0.get();
-        let mut first_block = segment_start;
+        let mut first_block = start_block;
         loop {
             let max_page_count = MAX_BATCH_PAGES.min((stripe_blocks - first_block % stripe_blocks) as usize);
             self.fill_buffer(&mut reader, max_page_count * PAGE_SIZE)?;
@@ -128,7 +144,7 @@ impl Importer {
             first_block = first_block.checked_add(page_count as u32).ok_or_else(build_range_error)?;
         }
         // PostgreSQL leaves empty segment files behind after a truncation.
-        if segment > 0 && first_block == segment_start {
+        if start_block > 0 && first_block == start_block {
             return Ok(());
         }
         self.broadcast_request(&Request::AddImportItem(ImportItem::ForkSize { file, block_count: first_block }))

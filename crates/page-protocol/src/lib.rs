@@ -29,7 +29,7 @@ mod start_state;
 mod summary;
 
 pub use connection::PageConnection;
-pub use import::{Importer, import_data_directory};
+pub use import::{Importer, import_data_directory, is_stored_file};
 pub use messages::{
     ByteString, INGEST_WAIT_TIMEOUT, ImportId, ImportItem, MAX_BATCH_PAGES, MAX_PENDING_REQUESTS, READ_TIMEOUT,
     ReadRequest, Request, ShardTarget,

@@ -42,7 +42,7 @@ pub struct ShardTarget {
 
 #[derive(Debug, Serialize, Deserialize)]
 pub enum ImportItem<'a> {
-    /// Sent to every shard, once for each segment file.
+    /// Sent to every shard, at least once for each segment file. The largest count applies.
     ForkSize { file: RelationFork, block_count: u32 },
     /// Consecutive pages of one stripe.
     Pages { file: RelationFork, first_block: u32, contents: ByteString<'a> },
@@ -75,6 +75,9 @@ pub enum Request<'a> {
     FinishImport,
     /// The reply is a `Result<()>`. It needs no work, so its latency is that of the network.
     Ping,
+    /// Like `BeginImport`, but `FinishImport` only makes the items durable, and a later `BeginImport` continues from them.
+    /// The first part has every file that is not a relation. A part may repeat the items of an earlier one.
+    BeginImportPart(ShardTarget, ImportId),
 }
 
 /// A random number that all attempts to import the same files share. A shard that has stored one acknowledges the others.

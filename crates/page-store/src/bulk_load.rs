@@ -50,9 +50,17 @@ pub struct BulkWriter {
 impl Branch {
     /// Starts a load that holds every change in `(get_last_lsn(), lsn]`. Call no `write_batch` until it ends.
     pub fn begin_bulk_load(&self, lsn: Lsn) -> BulkLoad {
+        self.begin_load_at_tier(lsn, if self.get_last_lsn() == Lsn::ZERO { MAX_TIER } else { 0 })
+    }
+
+    /// Like `begin_bulk_load`, for the load that completes a root's first state. Compaction merges no later run with that
+    /// state, which no WAL can rebuild.
+    pub fn begin_base_load(&self, lsn: Lsn) -> BulkLoad {
+        self.begin_load_at_tier(lsn, MAX_TIER)
+    }
+
+    fn begin_load_at_tier(&self, lsn: Lsn, tier: u8) -> BulkLoad {
         let start_lsn = self.get_last_lsn();
-        // A root's first state is already a base, and compaction leaves it alone.
-        let tier = if start_lsn == Lsn::ZERO { MAX_TIER } else { 0 };
         let plan = RunPlan::new(start_lsn, lsn, tier, 0);
         let objects = NewObjects::new(&self.state);
         let (runs, remainder, unfinished_writer_count) = Default::default();

@@ -28,6 +28,9 @@ pub enum ImportCommand {
         /// Use this file instead of the source's pg_hba.conf
         #[arg(long, value_name = "FILE")]
         access_rules: Option<PathBuf>,
+        /// Connections that read the source's files in parallel [default: 4]
+        #[arg(long, value_name = "N")]
+        jobs: Option<u32>,
         /// Cut over as soon as the copy is complete
         #[arg(long)]
         cutover: bool,
@@ -57,10 +60,14 @@ impl ImportCommand {
         let client = session.location.create_api_client()?;
         let output = session.output;
         match self {
-            Self::Import { database, from, access_rules, cutover } => {
+            Self::Import { database, from, access_rules, jobs, cutover } => {
                 let access_rules = access_rules.as_deref().map(read_rules_file).transpose()?;
-                let request =
-                    StartImport { database: database.build_request(), source_uri: add_password(from), access_rules };
+                let request = StartImport {
+                    database: database.build_request(),
+                    source_uri: add_password(from),
+                    access_rules,
+                    job_count: jobs,
+                };
                 let name = &request.database.name;
                 let start = client.send_body(Method::POST, &["imports"], &request);
                 let import =
@@ -113,7 +120,7 @@ async fn wait_for_copy(client: &ApiClient, mut import: Import) -> Result<Import>
     let progress = start_progress_bar("", 1);
     loop {
         match import.state {
-            ImportStage::Copying { copied_bytes, total_bytes } => {
+            ImportStage::Copying { copied_bytes, total_bytes, .. } => {
                 progress.set_length(total_bytes.max(1));
                 progress.set_position(copied_bytes);
             }
@@ -143,10 +150,11 @@ async fn cut_over(client: &ApiClient, output: Output, name: &str, request: CutOv
 
 fn format_stage(stage: &ImportStage) -> String {
     match stage {
-        ImportStage::Copying { copied_bytes, total_bytes } => {
+        ImportStage::Copying { copied_bytes, total_bytes, connection_error: None } => {
             format!("copying, {} of {}", format_size(*copied_bytes), format_size(*total_bytes))
         }
-        ImportStage::CatchingUp { connection_error: Some(error), .. }
+        ImportStage::Copying { connection_error: Some(error), .. }
+        | ImportStage::CatchingUp { connection_error: Some(error), .. }
         | ImportStage::Following { connection_error: Some(error), .. } => {
             format!("reconnecting: {error}")
         }

@@ -9,7 +9,8 @@ use utoipa::ToSchema;
 use super::CreateDatabase;
 
 /// `POST /v1/imports` returns an [`Import`] once it has begun. It returns an import of the same name and source that is
-/// in progress, unless an option differs, and replaces one that failed.
+/// in progress, unless an option differs, and replaces one that failed. One whose agent is unreachable continues on
+/// another agent.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct StartImport {
@@ -19,6 +20,8 @@ pub struct StartImport {
     pub source_uri: Secret,
     /// Replaces the source's `pg_hba.conf`, and has its format.
     pub access_rules: Option<String>,
+    /// The limit on the connections that read the source's files, from 1 to 64. The default is 4.
+    pub job_count: Option<u32>,
 }
 
 /// `POST /v1/imports/{name}/cutover` returns the [`Database`](super::Database) once it accepts connections. It has
@@ -51,6 +54,7 @@ pub enum ImportStage {
     Copying {
         copied_bytes: u64,
         total_bytes: u64,
+        connection_error: Option<String>,
     },
     /// Applying the WAL that the source wrote during the copy.
     CatchingUp {

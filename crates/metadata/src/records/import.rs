@@ -2,12 +2,12 @@
 
 use std::collections::BTreeSet;
 
-use branchline_types::{BranchId, Lsn, NodeName, Secret};
+use branchline_types::{BranchId, Lsn, NodeName, RelationFork, Secret};
 use serde::{Deserialize, Serialize};
 
 use crate::define_record;
 
-/// A controller creates it and sets `cutover`. The compute agent `node` writes the other changes. The database is
+/// A controller creates it and sets `node` and `cutover`. The compute agent `node` writes the other changes. The database is
 /// not ready, and has no name, for as long as this record exists.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ImportRecord {
@@ -29,8 +29,31 @@ pub struct ImportRecord {
     /// False if an earlier release began the import, and so recorded neither `repairs` nor `copied_templates`.
     #[serde(default)]
     pub has_all_repairs: bool,
+    /// The limit on the connections that read the source's files. `None` is the agent's default.
+    pub job_count: Option<u32>,
+    #[serde(default)]
+    pub copy: CopyCheckpoint,
 }
 define_record!(ImportRecord, "imports", String, |import| import.name.clone());
+
+/// What an interrupted copy needs in order to continue.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CopyCheckpoint {
+    /// All shards have published the pages before this fork and block, and the files that are not relations.
+    pub next_page: Option<(RelationFork, u32)>,
+    /// The session that started the source's backup mode ended before the copy. Recorded before any further read.
+    pub has_lost_backup_mode: bool,
+    /// The source had `full_page_writes` off at some time of the copy. Recorded like `ImportRecord::repairs`.
+    pub lacks_full_page_writes: bool,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CopyProgress {
+    pub copied_bytes: u64,
+    pub total_bytes: u64,
+    /// Why the copy is interrupted. The agent keeps trying.
+    pub error: Option<String>,
+}
 
 /// The objects that a cutover must repair, because the source's WAL describes them incompletely.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -56,12 +79,12 @@ pub struct Cutover {
 #[serde(rename_all = "snake_case")]
 pub enum ImportState {
     Pending,
-    /// `total_bytes` is the source's estimate.
+    /// The branch has no log yet, so an interrupted copy starts over. `total_bytes` is the source's estimate.
     Copying {
         copied_bytes: u64,
         total_bytes: u64,
     },
-    /// The copy is durable, and the branch's log exists.
+    /// The branch's log exists, and receives the source's WAL.
     Following(FollowState),
     /// A cutover stopped the agent, and the log has the source's WAL up to `end_lsn`.
     Finished {
@@ -76,8 +99,10 @@ pub enum ImportState {
 pub struct FollowState {
     pub system_identifier: u64,
     pub timeline: u32,
-    /// The end of the base backup. Files were copied while they changed, so no earlier state is valid.
-    pub consistent_lsn: Lsn,
+    /// The end of the copy, or `None` while it runs. Files were copied while they changed, so no earlier state is valid.
+    pub consistent_lsn: Option<Lsn>,
+    #[serde(default)]
+    pub copy_progress: CopyProgress,
     /// The log has committed the source's WAL up to here.
     pub imported_lsn: Lsn,
     /// The end of the source's WAL when it last reported it.
@@ -86,4 +111,11 @@ pub struct FollowState {
     pub is_source_shut_down: bool,
     /// Why the agent is not connected to the source. It keeps trying.
     pub connection_error: Option<String>,
+}
+
+impl FollowState {
+    /// Tells whether the copy is durable, and ended at or before `lsn`.
+    pub fn is_consistent_at(&self, lsn: Lsn) -> bool {
+        self.consistent_lsn.is_some_and(|consistent_lsn| consistent_lsn <= lsn)
+    }
 }

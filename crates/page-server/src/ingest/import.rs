@@ -1,14 +1,17 @@
 //! Loading one shard's part of a data directory as a root branch's first state.
+//!
+//! A long import publishes parts at the LSNs 1, 2, 3 and so on. They precede all WAL, so nothing reads them before the
+//! last load takes the branch to the start of its log.
 
 use std::collections::BTreeMap;
 
 use branchline_page_protocol::{FileChange, ImportId, ImportItem, SLRU_SEGMENT_PAGES, get_slru_key};
 use branchline_page_store::{Branch, BulkLoad, BulkWriter};
-use branchline_postgres_format::{CheckPoint, FIRST_NORMAL_XID, Page, Prepare, Slru, Xid};
+use branchline_postgres_format::{CONTROL_FILE_PATH, CheckPoint, FIRST_NORMAL_XID, Page, Prepare, Slru, Xid};
 use branchline_types::{Error, Key, Lsn, PAGE_SIZE, Result, ResultExt, ShardFilter};
 
 use crate::keys::{IMPORT_ID_KEY, is_key_in_shard};
-use crate::state::document::Document;
+use crate::state::document::{Document, VersionedDocument};
 use crate::state::files::{Files, FilesChange};
 use crate::state::relations::{RelationChange, Relations};
 use crate::state::slru_patch::{get_entries_per_page, has_final_status};
@@ -16,8 +19,11 @@ use crate::state::transactions::{ORIGINS_PATH, TransactionChange, Transactions, 
 
 const TWO_PHASE_CRC_BYTES: usize = 4;
 
-/// Dropping it before `finish_import` leaves the branch empty.
+/// Dropping it before `finish_import` leaves the branch unchanged.
 pub struct ShardImport {
+    branch: Branch,
+    /// The branch's last LSN when this load began.
+    base_lsn: Lsn,
     filter: ShardFilter,
     load: BulkLoad,
     writer: BulkWriter,
@@ -26,23 +32,64 @@ pub struct ShardImport {
     /// They show which XIDs are running, but only the control file, which may come last, says which of them to read.
     /// PostgreSQL keeps at most 512 MB of them.
     status_pages: BTreeMap<u32, Box<Page>>,
+    /// An earlier part has stored the `Transactions`, and this load has no newer control file.
+    has_stored_transactions: bool,
 }
 
-/// Tells whether an attempt of the import `id` has stored the branch's first state, which may not be published yet.
-pub async fn is_imported(branch: &Branch, id: ImportId) -> Result<bool> {
+/// An abandoned attempt can still commit its part. The current attempt must then be repeated on top of it.
+fn check_last_lsn(branch: &Branch, base_lsn: Lsn) -> Result<()> {
+    match branch.get_last_lsn() {
+        last_lsn if last_lsn == base_lsn => Ok(()),
+        last_lsn => {
+            Err(Error::unavailable(format!("the branch went from LSN {base_lsn} to {last_lsn} during an import")))
+        }
+    }
+}
+
+async fn has_import_id(branch: &Branch, id: ImportId) -> Result<bool> {
     let value = branch.read_value(&IMPORT_ID_KEY, branch.get_last_lsn()).await?;
     Ok(value.is_some_and(|value| value.bytes == id.0.to_le_bytes()))
 }
 
+/// Tells whether an attempt of the import `id` has stored the branch's first state at `lsn`. It may not be published yet.
+pub async fn is_imported(branch: &Branch, lsn: Lsn, id: ImportId) -> Result<bool> {
+    Ok(branch.get_last_lsn() >= lsn && has_import_id(branch, id).await?)
+}
+
 impl ShardImport {
-    pub fn begin_import(branch: &Branch, filter: ShardFilter, lsn: Lsn) -> Result<Self> {
-        let last_lsn = branch.get_last_lsn();
-        if last_lsn != Lsn::ZERO || lsn == Lsn::ZERO {
-            return Err(Error::refused(format!("cannot import at {lsn} into a branch whose last LSN is {last_lsn}")));
+    /// Continues from the parts that the import `id` has stored. `lsn` is the start of the branch's log.
+    pub async fn begin_import(
+        branch: &Branch,
+        filter: ShardFilter,
+        lsn: Lsn,
+        id: ImportId,
+        is_part: bool,
+    ) -> Result<Self> {
+        let base_lsn = branch.get_last_lsn();
+        let has_parts = base_lsn != Lsn::ZERO;
+        if base_lsn + u64::from(is_part) >= lsn || (has_parts && !has_import_id(branch, id).await?) {
+            return Err(Error::refused(format!("cannot import at {lsn} into a branch whose last LSN is {base_lsn}")));
         }
-        let load = branch.begin_bulk_load(lsn);
-        let (relations, files, status_pages) = Default::default();
-        Ok(Self { filter, writer: load.create_writer(), load, relations, files, status_pages })
+        let (mut relations, mut files) = Default::default();
+        if has_parts {
+            relations = VersionedDocument::<Relations>::load_document(branch, base_lsn).await?.into_document();
+        }
+        if has_parts && filter.is_first_shard() {
+            files = VersionedDocument::<Files>::load_document(branch, base_lsn).await?.into_document();
+        }
+        let load = if is_part { branch.begin_bulk_load(base_lsn + 1) } else { branch.begin_base_load(lsn) };
+        let import = Self {
+            branch: branch.clone(),
+            base_lsn,
+            filter,
+            writer: load.create_writer(),
+            load,
+            relations,
+            files,
+            status_pages: BTreeMap::new(),
+            has_stored_transactions: has_parts,
+        };
+        check_last_lsn(branch, base_lsn).map(|()| import)
     }
 
     pub async fn add_item(&mut self, item: ImportItem<'_>) -> Result<()> {
@@ -75,6 +122,7 @@ impl ShardImport {
             ImportItem::File { path, contents } => {
                 let change = FilesChange::WriteFile(path.to_owned(), contents.0.to_vec());
                 FileChange { path, contents: Some(contents) }.check_limits()?;
+                self.has_stored_transactions &= path != CONTROL_FILE_PATH;
                 self.files.apply_change(change);
             }
         }
@@ -132,12 +180,13 @@ impl ShardImport {
         self.writer.put_image(IMPORT_ID_KEY, &id.0.to_le_bytes()).await?;
         self.relations.encode_snapshot().add_to_load(&mut self.writer).await?;
         if self.filter.is_first_shard() {
-            let transactions = self.build_transactions()?;
+            if !self.has_stored_transactions {
+                self.build_transactions()?.encode_snapshot().add_to_load(&mut self.writer).await?;
+            }
             self.files.tablespaces.extend(self.relations.iterate_directories().map(|directory| directory.tablespace));
-            transactions.encode_snapshot().add_to_load(&mut self.writer).await?;
             self.files.encode_snapshot().add_to_load(&mut self.writer).await?;
         }
         self.writer.finish_writing().await?;
-        self.load.commit_load().await
+        self.load.commit_load().await.or_else(|error| check_last_lsn(&self.branch, self.base_lsn).and(Err(error)))
     }
 }

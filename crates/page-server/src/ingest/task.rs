@@ -199,6 +199,10 @@ impl AttachedShard {
             return Ok(());
         }
         let branch = self.open_branch(id).await?;
+        // An import writes the log while it still copies the first state.
+        if let Some(log) = self.node.log.get_logs().get_record(&id).filter(|_| branch.ancestry.is_empty()) {
+            branch.store.wait_for_lsn(log.start.lsn).await?;
+        }
         let _writer_guard = branch.writer_lock.lock().await;
         let pace = Some(branch.fetch_pace.clone());
         let first_lsn = branch.store.get_last_lsn();

@@ -120,9 +120,10 @@ impl DataConnection {
                 };
                 replies.defer_reply(state, |state, frame| encode_message(frame, &Ok::<_, Error>(state)));
             }
-            Request::BeginImport(target, id) => {
+            request @ (Request::BeginImport(target, id) | Request::BeginImportPart(target, id)) => {
+                let is_part = matches!(request, Request::BeginImportPart(..));
                 self.socket.set_read_timeout(None)?;
-                let result = serve_import(attachments, scope, target, id, reader, replies);
+                let result = serve_import(attachments, scope, target, id, is_part, reader, replies);
                 replies.send_frame(|frame| encode_message(frame, &result))?;
                 // Closing a socket with unread requests would reset it, and the client would lose the error.
                 result.inspect_err(|_| while reader.receive_frame().is_ok() {})?;
@@ -146,6 +147,7 @@ fn serve_import(
     scope: Scope,
     target: ShardTarget,
     id: ImportId,
+    is_part: bool,
     reader: &mut FrameReader,
     replies: &mut ReplyQueue,
 ) -> Result<()> {
@@ -157,11 +159,13 @@ fn serve_import(
         .block_on(attachments.find_shard(target.branch.get_database(), |shard| shard.filter.range == target.range))?;
     let branch = runtime.block_on(shard.open_branch(target.branch))?;
     // The client repeats an import on all shards when one fails or moves, and the earlier attempt can commit at any time.
-    let accept_repetition = |error| match runtime.block_on(shard.run_while_attached(is_imported(&branch.store, id)))? {
-        true => Ok(()),
-        false => Err(error),
-    };
-    let mut import = match ShardImport::begin_import(&branch.store, shard.filter, target.lsn) {
+    let accept_repetition =
+        |error| match runtime.block_on(shard.run_while_attached(is_imported(&branch.store, target.lsn, id)))? {
+            true => Ok(()),
+            false => Err(error),
+        };
+    let begin_import = ShardImport::begin_import(&branch.store, shard.filter, target.lsn, id, is_part);
+    let mut import = match runtime.block_on(shard.run_while_attached(begin_import)) {
         Ok(import) => Some(import),
         Err(error) => accept_repetition(error).map(|()| None)?,
     };

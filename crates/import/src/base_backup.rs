@@ -1,5 +1,4 @@
-//! Streams a base backup into the page servers. Nothing touches this host's disk, and all shards build and upload their
-//! layers at the same time.
+//! Copies a Branchline server, whose relation files SQL cannot read, as one base backup. It cannot be resumed.
 
 use std::io::Read;
 use std::time::Instant;
@@ -7,14 +6,13 @@ use std::time::Instant;
 use branchline_cluster_client::blocking::run_blocking;
 use branchline_metadata::records::{FollowState, ImportState};
 use branchline_page_protocol::{ImportId, Importer, TIMELINE_HISTORY_PATH};
-use branchline_postgres_format::{
-    CONTROL_FILE_PATH, ControlFile, RelationPath, SegmentSize, TimelineHistory, WalDecoder,
-};
-use branchline_types::{Error, Fork, LogPosition, Lsn, PAGE_SIZE, Result};
+use branchline_postgres_format::{CONTROL_FILE_PATH, RelationPath, SegmentSize};
+use branchline_types::{Error, Fork, LogPosition, Lsn, Result};
 use bytes::{Buf, Bytes};
 use tokio::sync::mpsc;
 
 use crate::connection::{SourceConnection, build_protocol_error, parse_column};
+use crate::first_state::{build_follow_state, disable_checksums, find_start_position, read_timeline_history};
 use crate::record::{Import, PROGRESS_INTERVAL};
 use crate::source;
 
@@ -46,9 +44,7 @@ pub async fn copy_base_backup(
     }
     let redo_lsn = parse_column::<Lsn>(rows.first(), 0)?;
     let total_bytes = parse_column::<u64>(rows.get(1), 2)? << 10;
-    // The record boundary precedes the page header if the record is the first on its page.
-    let page_lsn = Lsn(redo_lsn.0 - redo_lsn.0 % PAGE_SIZE as u64);
-    let start_lsn = if segment_size.skip_page_header(page_lsn) == redo_lsn { page_lsn } else { redo_lsn };
+    let start_lsn = segment_size.get_boundary_before(redo_lsn);
     let credential = import.cluster.context.issue_node_credential();
     let branch = import.branch;
     let begin_import =
@@ -78,52 +74,21 @@ pub async fn copy_base_backup(
     let (mut importer, unlogged_relation_count) = extraction.await.map_err(Error::internal)??;
     // The source reports wrong checksums only now, so nothing is published earlier.
     let end_lsn = parse_column(connection.receive_rows().await?.first(), 0)?;
-    // A base backup omits it, and without it no later timeline would lead back to the source's own backups.
-    let history_path = format!("pg_wal/{}", TimelineHistory::format_file_name(timeline));
-    let query = format!("SELECT encode(pg_read_binary_file('{history_path}', true), 'hex')");
-    let [history] = connection.query_row(&query).await?;
-    let history = hex::decode(history).map_err(|_| build_protocol_error("its timeline history"))?;
+    let history = read_timeline_history(connection, timeline).await?;
     run_blocking(move || {
-        if !history.is_empty() {
+        if let Some(history) = history {
             importer.add_file(TIMELINE_HISTORY_PATH, &history[..])?;
         }
         importer.finish_import()
     })
     .await?;
     let state = FollowState {
-        system_identifier,
-        timeline,
-        consistent_lsn: end_lsn,
-        imported_lsn: start_lsn,
+        consistent_lsn: Some(end_lsn),
         source_lsn: end_lsn,
-        is_source_shut_down: false,
-        connection_error: None,
+        ..build_follow_state(system_identifier, timeline, start_lsn)
     };
-    let last_record_lsn = find_previous_record(connection, timeline, segment_size, start_lsn).await?;
-    let start = LogPosition { lsn: start_lsn, last_record_lsn, ..LogPosition::default() };
+    let start = find_start_position(connection, timeline, segment_size, start_lsn).await?;
     Ok(BaseBackup { start, state, unlogged_relation_count })
-}
-
-/// Returns the `xl_prev` of the record that follows the boundary `lsn`.
-async fn find_previous_record(
-    connection: &mut SourceConnection,
-    timeline: u32,
-    segment_size: SegmentSize,
-    lsn: Lsn,
-) -> Result<Lsn> {
-    let mut decoder = WalDecoder::new(lsn, segment_size);
-    loop {
-        let lsn = decoder.get_input_lsn();
-        let name = segment_size.format_file_name(timeline, lsn);
-        let offset = lsn - segment_size.get_segment_start(lsn);
-        let query = format!("SELECT encode(pg_read_binary_file('pg_wal/{name}', {offset}, {PAGE_SIZE}), 'hex')");
-        let [text] = connection.query_row(&query).await?;
-        let bytes =
-            hex::decode(text).ok().filter(|bytes| !bytes.is_empty()).ok_or_else(|| build_protocol_error("WAL"))?;
-        if let Some(record) = decoder.decode_record(&mut &bytes[..])? {
-            return Ok(record.header.previous_lsn);
-        }
-    }
 }
 
 /// Returns the importer and the number of unlogged relations. It reads all of `reader` unless it fails.
@@ -137,10 +102,7 @@ fn extract_archive(mut importer: Importer, reader: impl Read) -> Result<(Importe
         if path == CONTROL_FILE_PATH {
             let mut bytes = Vec::new();
             entry.read_to_end(&mut bytes)?;
-            // Redo does not maintain page checksums, because storage has its own.
-            let mut control = ControlFile::parse(&bytes)?;
-            control.data_checksum_version = 0;
-            importer.add_file(&path, &control.encode()[..])?;
+            importer.add_file(&path, &disable_checksums(&bytes)?[..])?;
             has_control_file = true;
         } else if entry.header().entry_type().is_file() && path != SOURCE_SETTINGS_PATH {
             let is_init_fork = RelationPath::parse(path.as_bytes()).is_some_and(|path| path.file.fork == Fork::Init);
