@@ -225,11 +225,18 @@ class Bucket:
         finally:
             connection.close()
 
-    def list_layers(self):
-        """Return the size of each layer object by its key. The bucket must hold fewer than 1,000 objects."""
+    def list_objects(self):
+        """Return the size of each database's object by its key. The bucket must hold fewer than 1,000 objects."""
         listing = self.send_request("GET", parameters={"list-type": "2", "prefix": "databases/"}).decode()
         entries = re.findall(r"<Key>([^<]*)</Key>.*?<Size>(\d+)</Size>", listing)
-        return {key: int(size) for key, size in entries if key.endswith(".layer")}
+        return {key: int(size) for key, size in entries}
+
+    def list_layers(self):
+        return {key: size for key, size in self.list_objects().items() if key.endswith(".layer")}
+
+    def enable_versioning(self):
+        configuration = b"<VersioningConfiguration><Status>Enabled</Status></VersioningConfiguration>"
+        self.send_request("PUT", parameters={"versioning": ""}, body=configuration)
 
     def corrupt_object(self, key):
         """Invert the byte in the middle of the object."""
@@ -652,8 +659,7 @@ def check_first_state_is_restored_from_earlier_object_versions(context):
     """
     cluster = context.start_cluster("--page-servers", 1, *FAST_STORAGE_FLAGS, settings={"page_server.disk_cache_mb": 0})
     bucket = Bucket(cluster)
-    versioning = b"<VersioningConfiguration><Status>Enabled</Status></VersioningConfiguration>"
-    bucket.send_request("PUT", parameters={"versioning": ""}, body=versioning)
+    bucket.enable_versioning()
     uri = cluster.create_database("shop", "--shards", 1)
     layer_keys, directory_keys = bucket.list_layers(), list_run_directories(bucket)
     require_condition(layer_keys and directory_keys, "the first state has no objects")

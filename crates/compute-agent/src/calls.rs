@@ -12,6 +12,7 @@ use branchline_rpc::calls::agent::*;
 use branchline_rpc::calls::archiving::CheckArchiveTimeline;
 use branchline_rpc::calls::conditional::{Conditional, WaitForConditionalCalls};
 use branchline_rpc::calls::dependencies::{ListRequirements, PresumeRequirements, ProbeDependencies};
+use branchline_rpc::calls::scrub::ListTablesInRanges;
 use branchline_rpc::calls::subscriptions::{DisableSubscriptions, ListDisabledSubscriptions};
 use branchline_types::{Error, Result};
 use tokio::time::timeout;
@@ -106,6 +107,9 @@ pub fn build_routes(agent: &Arc<Agent>) -> Router {
         })
         .add_handler(|agent, CheckArchiveTimeline { branch }| async move {
             agent.get_primary(branch).await?.server.wal_service.get_archive_queue().check_timeline().await
+        })
+        .add_handler(|agent, ListTablesInRanges { branch, key_ranges }| async move {
+            crate::table_names::list_tables_in_ranges(&agent.get_primary(branch).await?.server.admin, &key_ranges).await
         })
         .add_handler(|agent, ListDisabledSubscriptions { branch }| async move {
             list_disabled_subscriptions(&agent.get_primary(branch).await?.server.admin).await

@@ -83,6 +83,7 @@ mod subscriptions;
 mod superuser_password;
 mod supervisor;
 mod switchover;
+mod table_names;
 mod tls;
 mod trial_server;
 mod unlogged;

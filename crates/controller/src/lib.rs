@@ -77,6 +77,7 @@ mod targets;
 mod time_barrier;
 mod tokens;
 mod uris;
+mod verification;
 mod views;
 mod writes_history;
 

@@ -42,7 +42,7 @@ mod spread;
 mod tests;
 mod writer;
 
-pub use archive::verify_archive;
+pub use archive::{scrub_archive, verify_archive};
 pub use batch::{RecordBatch, ShardRecord, WalBatch};
 use branchline_types::{Error, Result};
 pub use client::{FetchPace, GetWriterCommit, LogClient, MissingWal, Subscription};

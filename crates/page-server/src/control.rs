@@ -34,6 +34,8 @@ pub fn build_routes(attachments: Arc<Attachments>) -> Router {
         .add_handler(crate::history::list_run_commits)
         .add_handler(crate::history::search_history)
         .add_handler(crate::history::widen_xids)
+        .add_handler(crate::scrub::scrub_archive)
+        .add_handler(crate::scrub::scrub_layers)
         .add_handler(|attachments, GetLogicalSize { branch }| get_logical_size(attachments, branch))
         .add_handler(|attachments, EstimateLogicalSize { branch }| estimate_logical_size(attachments, branch))
         .add_handler(|attachments, GetIngestStatus { branch }| get_ingest_status(attachments, branch))

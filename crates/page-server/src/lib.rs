@@ -23,6 +23,7 @@ mod preload;
 mod registry;
 mod repair;
 mod replicas;
+mod scrub;
 mod secondary;
 mod serve;
 mod shard;
@@ -30,6 +31,7 @@ mod state;
 mod verification;
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use branchline_log::LogClient;
 use branchline_metadata::records::{BranchRecord, EndpointRecord, HorizonRecord, ReaderPinRecord, ShardMapRecord};
@@ -60,6 +62,9 @@ struct Node {
     background_read_permits: Semaphore,
     threads: serve::ConnectionThreads,
     metrics: Metrics,
+    scrub_period: Duration,
+    /// Held during each step of the scrub and its pause.
+    scrub_lock: tokio::sync::Mutex<()>,
 }
 
 fn is_test_branch(endpoints: &TableCache<EndpointRecord>, branch: BranchId) -> bool {
@@ -80,6 +85,7 @@ impl Node {
 /// Returns only on failure.
 pub async fn run_service(context: NodeContext, listeners: Listeners, config: Config) -> Result<()> {
     let threads = serve::ConnectionThreads::new(config.memory_cache_mb)?;
+    let scrub_period = Duration::from_secs(config.scrub_period_seconds.get().into());
     let store = PageStore::open(config, &context.data_directory.join("cache"), context.objects.clone())?;
     let claim = context.claim_name().await?;
     let unfenced_maps = retry_while_unavailable(|| attachment::take_new_generations(&context)).await?;
@@ -110,6 +116,8 @@ pub async fn run_service(context: NodeContext, listeners: Listeners, config: Con
         background_read_permits: Semaphore::new(serve::MAX_DEFERRED_BACKGROUND_READS),
         threads,
         metrics,
+        scrub_period,
+        scrub_lock: Default::default(),
     });
     let attachments = Arc::new(Attachments::new(node.clone()));
     tokio::select! {

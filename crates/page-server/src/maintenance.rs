@@ -109,7 +109,7 @@ impl AttachedShard {
     }
 
     /// A branch without a manifest has nothing to clean up, and stays closed.
-    async fn list_stored_branches(&self) -> Result<Vec<BranchId>> {
+    pub async fn list_stored_branches(&self) -> Result<Vec<BranchId>> {
         let manifests = self.node.context.metadata.list_records::<ManifestRecord>(&self.registry.database).await?;
         let mut branches: Vec<_> = manifests.iter().map(|manifest| manifest.branch).collect();
         branches.dedup();

@@ -18,6 +18,7 @@ pub struct Metrics {
     pub failed_cleanups: Counter,
     pub repaired_runs: Counter,
     pub failed_repairs: Counter,
+    pub scrubbed_bytes: Counter,
 }
 
 impl Metrics {
@@ -77,6 +78,12 @@ impl Metrics {
                 registry,
                 "failed_repairs",
                 "Verifications or rebuilds of layers that failed",
+                Counter::default(),
+            ),
+            scrubbed_bytes: add_metric(
+                registry,
+                "scrubbed_bytes",
+                "Stored bytes that the scrub has read",
                 Counter::default(),
             ),
             failed_cleanups: add_metric(registry, "failed_cleanups", "Cleanup rounds that failed", Counter::default()),

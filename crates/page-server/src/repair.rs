@@ -22,7 +22,7 @@ use tokio_util::task::AbortOnDropHandle;
 use crate::attachment::Attachments;
 use crate::ingest::Ingester;
 use crate::keys::is_page_key;
-use crate::shard::{AttachedShard, ShardRole};
+use crate::shard::{AttachedShard, OpenBranch, ShardRole};
 
 /// A branch's repair task ends after this time without a report. The next one reads all layers again.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(600);
@@ -133,7 +133,8 @@ impl AttachedShard {
 
     /// A run that cannot be rebuilt does not prevent the repair of the others.
     async fn repair_branch(&self, id: BranchId) -> Result<()> {
-        let branch = &self.open_branch(id).await?.store;
+        let OpenBranch { store: branch, repair_lock, .. } = &*self.open_branch(id).await?;
+        let _guard = repair_lock.lock().await;
         let mut result = Ok(());
         for damage in branch.find_damage().await? {
             match self.repair_run(branch, &damage).await.add_context(|| &damage.error) {
@@ -160,7 +161,7 @@ impl AttachedShard {
         result.inspect_err(|error| tracing::info!(secondary = %name, %error, "no layer was restored")).ok()
     }
 
-    async fn repair_run(&self, branch: &Branch, damage: &Damage) -> Result<()> {
+    pub async fn repair_run(&self, branch: &Branch, damage: &Damage) -> Result<()> {
         if branch.restore_from_copies(damage).await? || self.restore_from_secondary(damage).await == Some(true) {
             return Ok(());
         }

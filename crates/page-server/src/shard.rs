@@ -28,6 +28,8 @@ pub struct OpenBranch {
     pub log_change: Notify,
     /// Held by the ingest task for as long as it has state in memory.
     pub writer_lock: tokio::sync::Mutex<()>,
+    /// A branch has one repair at a time.
+    pub repair_lock: tokio::sync::Mutex<()>,
     /// Ingest is waiting because the object store is behind.
     pub is_waiting_for_flush: AtomicBool,
 }
@@ -95,6 +97,7 @@ impl AttachedShard {
             shard.node.log.get_logs().list_records(&database).iter().for_each(|log| shard.ensure_ingest(log));
             shard.spawn_task(maintenance::run_maintenance(shard.clone()));
             shard.spawn_task(shard.clone().receive_damage_reports());
+            shard.spawn_task(crate::scrub::run_scrub(shard.clone()));
             shard.spawn_task(preload::preload_attached_shard(shard.clone()));
         }
         shard
@@ -150,9 +153,17 @@ impl AttachedShard {
             None => self.node.context.metadata.get_required::<BranchRecord>(&id).await?.value.ancestry,
         };
         let store = self.store.open_branch(id, &ancestry).await?;
-        let (fetch_pace, log_change, writer_lock, is_waiting_for_flush) = Default::default();
-        let branch =
-            Arc::new(OpenBranch { id, ancestry, store, fetch_pace, log_change, writer_lock, is_waiting_for_flush });
+        let (fetch_pace, log_change, writer_lock, repair_lock, is_waiting_for_flush) = Default::default();
+        let branch = Arc::new(OpenBranch {
+            id,
+            ancestry,
+            store,
+            fetch_pace,
+            log_change,
+            writer_lock,
+            repair_lock,
+            is_waiting_for_flush,
+        });
         Ok(self.branches.write().entry(id).or_insert(branch).clone())
     }
 

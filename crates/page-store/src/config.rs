@@ -1,5 +1,6 @@
 //! Node-wide settings.
 
+use std::num::NonZeroU32;
 use std::time::Duration;
 
 use branchline_types::PAGE_SIZE;
@@ -26,6 +27,9 @@ pub struct Config {
     /// Upload rate of flushes, and that of merges, in MB/s. A branch whose ingest needs more exceeds it. 0 is no limit.
     #[arg(long, default_value_t = Self::default().upload_mb_per_second)]
     pub upload_mb_per_second: u32,
+    /// Time in which the scrub reads all stored layers and archived WAL once, in seconds.
+    #[arg(long, default_value_t = Self::default().scrub_period_seconds)]
+    pub scrub_period_seconds: NonZeroU32,
     /// Compress compacted layers with zstd instead of LZ4.
     // It stores about 14% fewer bytes. It is off because zstd costs more CPU for each read: with all layers in zstd and
     // 16 kB blocks, a read took 38.4 µs instead of 26.6 µs. This option alone has no comparable measurement.
@@ -45,6 +49,7 @@ impl Default for Config {
             disk_cache_mb: 8192,
             spool_mb: None,
             upload_mb_per_second: 32,
+            scrub_period_seconds: const { NonZeroU32::new(14 * 86_400).unwrap() },
             compact_with_zstd: false,
             tuning: Tuning::default(),
         }

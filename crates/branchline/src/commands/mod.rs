@@ -23,6 +23,7 @@ mod revert;
 mod server;
 mod swap;
 mod table;
+mod verify;
 
 use branchline_types::{Error, Result};
 use branchline_workload::{BenchCommand, run_bench};
@@ -96,6 +97,8 @@ pub enum Command {
         #[arg(value_parser = parse_name)]
         database: String,
     },
+    /// Read all of a database's stored pages and WAL, and exit with 1 if any are damaged
+    Verify(verify::VerifyArguments),
     /// Prepare a cluster on several machines
     #[command(subcommand)]
     Deployment(deployment::DeploymentCommand),
@@ -152,6 +155,7 @@ impl Command {
             Self::Server(command) => command.run_command(session).await,
             Self::Events(arguments) => arguments.run_command(session).await,
             Self::Gc { database } => database::collect_garbage(session, &database).await,
+            Self::Verify(arguments) => arguments.run_command(session).await,
             Self::Deployment(command) => command.run_command(session).await,
             Self::Certificates(command) => command.run_command(session),
             Self::Token(command) => command.run_command(session).await,

@@ -13,6 +13,7 @@ mod history;
 mod import;
 mod reversal;
 mod server_logs;
+mod verification;
 
 pub use access::*;
 pub use access_rules::*;
@@ -27,6 +28,7 @@ pub use reversal::*;
 use serde::{Deserialize, Serialize};
 pub use server_logs::*;
 use utoipa::ToSchema;
+pub use verification::*;
 
 pub const IDEMPOTENCY_KEY_HEADER: &str = "idempotency-key";
 /// The name of a new database's only branch.

@@ -31,6 +31,7 @@ pub fn build_routes() -> OpenApiRouter<Arc<Controller>> {
         .routes(routes!(undelete_database))
         .routes(routes!(rotate_password))
         .routes(routes!(collect_garbage))
+        .routes(routes!(verify_database))
         .routes(routes!(list_endpoints))
         .routes(routes!(set_endpoint))
         .routes(routes!(get_endpoint_uri))
@@ -143,6 +144,19 @@ async fn collect_garbage(State(controller): Shared, Path(database): Path<String>
     reconcile::collect_garbage(&controller, &record).await?;
     crate::storage_size::measure_storage_size(&controller, record.id).await?;
     describe_database(&controller, &database).await
+}
+
+#[utoipa::path(
+    post, path = "/v1/databases/{database}/verify",
+    request_body = VerifyDatabase, responses((status = OK, body = Verification))
+)]
+async fn verify_database(
+    State(controller): Shared,
+    Path(database): Path<String>,
+    Body(options): Body<VerifyDatabase>,
+) -> ApiResult<Verification> {
+    let database = find_database(&controller, &database).await?;
+    Ok(Json(crate::verification::verify_database(&controller, database.id, options.repair).await?))
 }
 
 #[utoipa::path(get, path = "/v1/databases/{database}/endpoints", responses((status = OK, body = [Endpoint])))]

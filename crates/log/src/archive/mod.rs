@@ -13,6 +13,7 @@
 
 mod builder;
 mod reader;
+mod scrub;
 mod unrecorded;
 
 use std::ops::RangeInclusive;
@@ -22,6 +23,7 @@ use branchline_postgres_format::Xid;
 use branchline_types::LogPosition;
 pub use builder::{ArchiveObject, Block, ObjectBuilder};
 pub use reader::{Archive, FrameCache, verify_archive};
+pub use scrub::scrub_archive;
 use serde::{Deserialize, Serialize};
 
 pub const BLOCK_BYTES: u64 = 512 << 10;

@@ -57,7 +57,7 @@ pub struct Archive {
     pub cache: Arc<FrameCache>,
 }
 
-fn decode_frame<T: DeserializeOwned>(contents: &[u8]) -> Result<T> {
+pub(super) fn decode_frame<T: DeserializeOwned>(contents: &[u8]) -> Result<T> {
     postcard::from_bytes(contents).map_err(|error| Error::corruption(format!("malformed archive index: {error}")))
 }
 
@@ -124,7 +124,7 @@ impl Archive {
     }
 
     /// Reads and decompresses one frame or several adjacent ones.
-    async fn read_frames(&self, extent: &ArchiveExtent) -> Result<Bytes> {
+    pub(super) async fn read_frames(&self, extent: &ArchiveExtent) -> Result<Bytes> {
         let path = self.get_path(extent);
         let range = extent.byte_range.clone();
         let compressed = match self.objects.get_range(&path, range.clone()).await {

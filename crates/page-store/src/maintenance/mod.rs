@@ -20,6 +20,7 @@ mod rebuild;
 mod replacement;
 mod replica;
 mod restoration;
+mod scrub;
 mod spooled_runs;
 
 use std::sync::Arc;
@@ -34,6 +35,7 @@ pub(crate) use self::ledger::{NewObjects, ObjectLedger};
 pub use self::rebuild::Rebuild;
 pub(crate) use self::rebuild::RebuildScope;
 pub use self::restoration::DamagedObjects;
+pub use self::scrub::ScrubStep;
 use crate::state::BranchState;
 
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(10);

@@ -20,6 +20,7 @@ const FIRST_BLOCK: u32 = (1 << 16) - BLOCK_COUNT / 2;
 pub fn generate_config(random: &mut SmallRng) -> Config {
     let mut choose = |values: &[usize]| *values.choose(random).unwrap();
     Config {
+        scrub_period_seconds: Config::default().scrub_period_seconds,
         memory_layer_limit_mb: 1,
         memory_cache_mb: choose(&[0, 1, 64]) as u64,
         disk_cache_mb: choose(&[0, 1, 64]) as u64,
