@@ -62,6 +62,8 @@ def check_reversal_acts_once_and_can_be_reverted(context):
     result = shop.cluster.run_command("diff", "shop", "--xid", xid, "--limit=1")
     assert_equal("diff", sum_rows(result, "inserted", "updated", "deleted"), [1000, 3, 2])
     shop.cluster.require_command("diff", "shop", "--xid", xid, "--table=public.orders", "--output", path)
+    failure = shop.cluster.run_command("diff", "shop", "--xid", xid, "--table=public.absent", "--output", path)
+    assert_equal(f"exit code of {failure}", failure.exit_code, 2)
     ids = [(row["before"]["id"], row["after"]["id"]) for row in result.value["rows"] + read_json_lines(path)]
     assert_equal("changed IDs", ids, [("1", "0"), ("1", "0"), ("2", "1"), ("3", "2")])
     assert_equal("dry run", sum_rows(run_reversal(shop, [xid])[0], "clean", "conflict"), [1005, 0])

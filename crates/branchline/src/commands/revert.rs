@@ -85,10 +85,11 @@ pub struct RevertArguments {
     jobs: Option<usize>,
 }
 
-/// Only the user can read a new file, because it gets rows of the database.
-fn create_row_file(path: &Option<PathBuf>) -> Result<Box<dyn Write>> {
+/// Only the user can read a new file, because it gets rows of the database. A command first opens it without truncation,
+/// so that a wrong path prevents the job, and a failed job leaves an earlier list.
+fn open_row_file(path: &Option<PathBuf>, should_truncate: bool) -> Result<Box<dyn Write>> {
     let Some(path) = path else { return Ok(Box::new(std::io::sink())) };
-    let file = File::options().write(true).create(true).truncate(true).mode(0o600).open(path);
+    let file = File::options().write(true).create(true).truncate(should_truncate).mode(0o600).open(path);
     let file = file.map_err(|error| Error::invalid_input(format!("cannot create {}: {error}", path.display())))?;
     Ok(Box::new(BufWriter::new(file)))
 }
@@ -138,14 +139,14 @@ impl DiffArguments {
             rows: Vec<RowReport>,
         }
         let (client, database) = (session.location.create_api_client()?, &self.branch.database);
-        let mut file = create_row_file(&self.output)?;
+        open_row_file(&self.output, false)?;
         let limit = self.limit.or(self.output.is_none().then_some(DEFAULT_SHOWN_ROWS));
         let request =
             DiffTransactions { xids: self.transactions.xid, run: self.transactions.run, table: self.table, limit };
         let path = self.branch.build_path(&["diff"]);
         let Diff { report, output } =
             show_job_progress(&client, database, client.send_body(Method::POST, &path, &request)).await?;
-        let mut rows = Vec::new();
+        let (mut rows, mut file) = (Vec::new(), open_row_file(&self.output, true)?);
         let add_line = |line: &str| {
             if self.output.is_none() {
                 rows.push(serde_json::from_str(line).map_err(Error::internal)?);
@@ -177,7 +178,7 @@ impl DiffArguments {
 impl RevertArguments {
     pub async fn run_command(self, session: &Session) -> Result<()> {
         let (client, database) = (session.location.create_api_client()?, &self.branch.database);
-        let file = create_row_file(&self.conflicts_file)?;
+        open_row_file(&self.conflicts_file, false)?;
         let request = RevertTransactions {
             xids: self.transactions.xid,
             run: self.transactions.run,
@@ -194,7 +195,7 @@ impl RevertArguments {
         let reversal: Reversal =
             show_job_progress(&client, database, client.send_body(Method::POST, &path, &request)).await?;
         let is_applied = reversal.report.applied;
-        let listing = list_rows(session.output, &client, database, &reversal, file).await;
+        let listing = list_rows(session.output, &client, database, &reversal, &self.conflicts_file).await;
         let mut sections = listing.map_err(|error| match is_applied {
             true => Error::internal(format!("the reversal has committed, but its list of rows is incomplete: {error}")),
             false => error,
@@ -226,14 +227,15 @@ impl RevertArguments {
     }
 }
 
-/// Prints each merged row, and writes each conflict to `file`. Returns the sections that summarize the conflicts.
+/// Prints each merged row, and writes each conflict to `path`. Returns the sections that summarize the conflicts.
 async fn list_rows(
     output: Output,
     client: &ApiClient,
     database: &str,
     reversal: &Reversal,
-    mut file: impl Write,
+    path: &Option<PathBuf>,
 ) -> Result<Vec<String>> {
+    let mut file = open_row_file(path, true)?;
     let (mut shown_rows, mut reason_counts) = (Vec::new(), BTreeMap::<_, u64>::new());
     let add_line = |line: &str| {
         let row: RowReport = serde_json::from_str(line).map_err(Error::internal)?;
