@@ -1,6 +1,5 @@
 #!/usr/bin/env bash
 # Times mistakes and their reversals in a table of ROWS rows, and compares its checksum with the one from before.
-# With RATE, pgbench writes that many of the table's rows each second, and the reversals merge them.
 # shellcheck source=benchmarks/common.sh
 source "$(dirname "$0")/common.sh"
 row_count=${ROWS:-3000000}
@@ -12,10 +11,6 @@ run_sql shop 'CREATE TABLE accounts (id int PRIMARY KEY, total bigint, visits in
   "INSERT INTO accounts SELECT id, id, 0, repeat(md5(id::text), 3) FROM generate_series(1, $row_count) id" 'VACUUM accounts'
 checksum_query='SELECT count(*), sum(hashtext((id, total, note)::text)) FROM accounts'
 checksum=$(run_sql shop "$checksum_query")
-if [[ -v RATE ]]; then
-  printf '\\set id random(1, %s)\nUPDATE accounts SET visits = visits + 1 WHERE id = :id' "$row_count" |
-    pgbench --no-vacuum --file=- --client=32 --jobs=4 --rate="$RATE" --time=86400 --progress=10 "$("$BRANCHLINE" uri shop)" &
-fi
 
 # Arguments are a label, the mistake, the flag that selects it, and then further flags of `revert`.
 time_reversal() {

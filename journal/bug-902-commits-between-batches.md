@@ -19,3 +19,5 @@ batches took 63 s on a loaded machine. Runs from before this release have no sto
 
 **Tests.** `ending_a_keeps_commits_between_batches` and `ending_a_keeps_commits_between_deleting_batches`, which run the
 runbook's own commands.
+
+[`revert --run`](revert.md) has since replaced those commands.

@@ -1,0 +1,73 @@
+# Reverting a transaction
+
+## Problem
+
+After a bad update, moving `writes` back abandoned every later commit. The runbook's shell recipe kept them, but exported each
+whole table twice for each transaction, locked it against writers, and left every table without a primary key damaged.
+
+## Finding the live row
+
+|Option|Result|
+|---|---|
+|Compare values|In a prototype, it restored 105 prices that the application had refunded on purpose|
+|Match by primary key|It silently wrote wrong data after a reused key, after `id = id - 1`, after `CLUSTER` without a key, and after a change of type|
+|Follow the row's heap records through the WAL, and write by `ctid` and `xmin`|Chosen. A rewrite or a changed layout is refused|
+
+Other transactions' writes apply at their commit record, so no commit status is looked up. A withdrawn speculative insertion is
+ignored, because its TID is reusable before its transaction ends. A move between partitions must be paired: as a separate delete and
+insert, a conflict of the insert would leave the row twice.
+
+## Reading the earlier values
+
+|Option|Result|
+|---|---|
+|A dirty snapshot on one server|In a prototype, the read pruned the old TOAST chunks|
+|Decode raw pages|Needs every type's code outside PostgreSQL; not built|
+|Two servers for each transaction|The recipe's way: 63 s for 40 batches|
+|The fewest states that cover all versions' intervals of visibility|Chosen. 10,000 transactions took 7.1–10.1 s|
+
+A transaction can write a row before the scan's start, and commit between two of the mistake. The first read then finds nothing, and
+is repeated in a later state. It cannot find another row, because the uncommitted version occupies the TID.
+
+## Acting once
+
+|Option|Result|
+|---|---|
+|A progress table in the database|Appears in dumps and publications, and users can drop it|
+|Progress in etcd|Is not atomic with the commit|
+|A transactional logical message that lists the rows|Chosen. The scan reads that WAL anyway, and a branch inherits exactly the markers of its history|
+
+A marker names a row by the mistake's first XID and last write. So a command with an overlapping set of XIDs gets a conflict, instead of
+inserting a deleted row again. Two advisory locks end every earlier session before the log's end is read. Any SQL user can log such a
+message, which makes a reversal skip rows and count them as already reverted.
+
+## Where it runs
+
+The agent has a superuser's socket, the log and a disk, and a controller must stay responsive. So the leader only supervises the job and
+creates its branches. A job keeps no state, and starts again after any failure, which repeats its scan.
+
+The first version refused over 20 million rows, to protect the memory of production's host. The per-row collections now live in mapped
+files instead. With 400,000 rows, the agent's anonymous memory rose from 58 MB to at most 230 MB, with the peaks while it read WAL.
+
+## Constraints and locks
+
+`session_replication_role = replica` disables triggers, and with them foreign keys and deferrable unique constraints. Those are checked
+after all writes, which permits cycles and cascaded keys. A violation rolls back, and the next attempt leaves those rows out. Other
+violations are found by bisection. Rows are written in the reverse order of the mistake, which makes key shifts succeed in one pass. A
+cycle of unique values stays a conflict.
+
+A dry run is the same code on a temporary branch, so it finds constraint conflicts and takes no lock on production. `--batched` rehearses
+likewise, which writes every row twice.
+
+`SET ROLE` to the table's owner was rejected, because a check function can run `RESET ROLE`. A temporary `SECURITY DEFINER` function
+cannot be left.
+
+A large reversal among transactions that lock two rows is always in a deadlock. It gives way after 50 ms, and takes table locks from its third attempt.
+
+## Results
+
+[The benchmark](../docs/performance.md#reversals) misses its targets for large mistakes. In an unoptimized build, 400,000 updated rows took 7 s for two
+passes over the WAL and the servers' starts, 3 s to read, 10 s to write, and 3 s to read the reversal's own WAL. Nothing overlaps yet, all columns are read, and one thread decodes.
+
+The tracker equals a simulated heap for 300 seeds. On a cluster, 45 further seeds of `random_reversals_match_model` gave 1,284 clean rows, 225 merged
+ones and 490 conflicts, each as its model predicts.
