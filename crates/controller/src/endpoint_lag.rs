@@ -2,18 +2,19 @@
 
 use branchline_gateway::WRITES_ENDPOINT;
 use branchline_metadata::records::EndpointRecord;
+use branchline_types::Timestamp;
 
 use crate::controller::Controller;
 
-/// Returns `None` if `endpoint` points to the branch of `writes`.
-pub fn compute_lag_seconds(controller: &Controller, endpoint: &EndpointRecord) -> Option<u64> {
+/// Returns since when the branch of `endpoint` has lacked the commits of `writes`, or `None` if it gets them.
+pub fn find_divergence_time(controller: &Controller, endpoint: &EndpointRecord) -> Option<Timestamp> {
     let (mut branch, database) = (endpoint.branch, endpoint.branch.get_database());
     let production = controller.endpoints.get_record(&(database, WRITES_ENDPOINT.into()))?.get_settled_branch();
     if !endpoint.is_read_only || branch == production {
         return None;
     }
-    let (periods, now) = (controller.writes_periods.list_records(&database), controller.clock.get_time());
-    let mut divergence_time = now;
+    let periods = controller.writes_periods.list_records(&database);
+    let mut divergence_time = controller.clock.get_time();
     while branch != production {
         if let Some(period) =
             periods.iter().filter(|period| period.departed_branch == Some(branch)).max_by_key(|period| period.number)
@@ -25,5 +26,5 @@ pub fn compute_lag_seconds(controller: &Controller, endpoint: &EndpointRecord) -
         divergence_time = divergence_time.min(record.parent_time.unwrap_or(record.created_at));
         branch = record.parent.unwrap_or(production);
     }
-    Some(now.get_duration_since(divergence_time).as_secs())
+    Some(divergence_time)
 }

@@ -183,7 +183,7 @@ pub async fn build_endpoint(controller: &Controller, endpoint: &EndpointRecord) 
             None => None,
         },
         read_only: endpoint.is_read_only,
-        behind_seconds: crate::endpoint_lag::compute_lag_seconds(controller, endpoint),
+        behind_since: crate::endpoint_lag::find_divergence_time(controller, endpoint),
         scheduled_jobs_paused: !branch.scheduled_jobs.is_enabled,
         left_behind: None,
     })

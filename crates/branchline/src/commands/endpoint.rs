@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use branchline_controller::api::{DivergedCommits, Endpoint, SetEndpoint, UnmatchedSequence};
-use branchline_types::Result;
+use branchline_types::{Result, Timestamp};
 use reqwest::Method;
 
 use super::Session;
@@ -116,6 +116,10 @@ pub fn describe_paused_jobs(database: &str, branch: &str, are_jobs_paused: bool)
     )
 }
 
+fn format_age(time: Timestamp) -> String {
+    format!("{:#}", jiff::SignedDuration::from_secs(Timestamp::now().get_duration_since(time).as_secs() as i64))
+}
+
 impl EndpointCommand {
     pub async fn run_command(self, session: &Session) -> Result<()> {
         let client = session.location.create_api_client()?;
@@ -129,11 +133,7 @@ impl EndpointCommand {
                         endpoint.name.clone(),
                         endpoint.branch.clone() + &pending_move.unwrap_or_default(),
                         access.to_owned(),
-                        format_optional(
-                            endpoint
-                                .behind_seconds
-                                .map(|seconds| format!("{:#}", jiff::SignedDuration::from_secs(seconds as i64))),
-                        ),
+                        format_optional(endpoint.behind_since.map(format_age)),
                     ]
                 };
                 let header = ["ENDPOINT", "BRANCH", "ACCESS", "BEHIND"];

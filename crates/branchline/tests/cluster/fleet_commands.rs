@@ -100,14 +100,12 @@ async fn restore_has_events_and_its_endpoint_is_behind() {
     cluster.run_json(&["restore", "shop", "--at", &target.to_string(), "--name=old", "--route=reads"]).await;
     let read_gauge = async || cluster.read_metric(Role::Controller, "branchline_endpoint_behind_seconds").await;
     wait_until("the gauge shows the lag", async || read_gauge().await > 0.0).await;
-    let min_age = Timestamp::now().get_duration_since(target).as_secs();
     let endpoints = cluster.run_json(&["endpoint", "list", "shop"]).await;
-    let ages = min_age.saturating_sub(1)..=Timestamp::now().get_duration_since(target).as_secs() + 1;
-    assert!(ages.contains(&endpoints[0]["behind_seconds"].as_u64().unwrap()), "{endpoints}");
-    assert!(endpoints[1]["behind_seconds"].is_null(), "{endpoints}");
+    assert_eq!(endpoints[0]["behind_since"], target.to_string());
+    assert!(endpoints[1]["behind_since"].is_null(), "{endpoints}");
 
     let since = format!("--since={}", Timestamp::now());
-    assert!(cluster.run_json(&["endpoint", "set", "shop", "reads", "--branch=main"]).await["behind_seconds"].is_null());
+    assert!(cluster.run_json(&["endpoint", "set", "shop", "reads", "--branch=main"]).await["behind_since"].is_null());
     let expected = [
         format!("restore old from shop at {target} the command `restore`"),
         "move old reads from shop/main the command `restore`".into(),

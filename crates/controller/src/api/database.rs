@@ -115,9 +115,10 @@ pub struct Endpoint {
     #[serde(default)]
     pub pending_branch: Option<String>,
     pub read_only: bool,
-    /// For how long the endpoint's branch has lacked the commits of `writes`. Null if both point to the same branch.
+    /// Since when the endpoint's branch has lacked the commits of `writes`. Null if both point to the same branch.
     #[serde(default)]
-    pub behind_seconds: Option<u64>,
+    #[schema(value_type = Option<String>, format = DateTime)]
+    pub behind_since: Option<Timestamp>,
     /// As in the branch.
     pub scheduled_jobs_paused: bool,
     /// Only in the response to a move of a read-write endpoint.

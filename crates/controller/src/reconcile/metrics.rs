@@ -79,7 +79,8 @@ pub fn register_endpoint_gauges(controller: &Arc<Controller>) {
     });
     let help = "For how long the endpoint's branch has lacked the commits of writes";
     register_endpoint_gauge(controller, "endpoint_behind_seconds", help, |controller, endpoint| {
-        Some(crate::endpoint_lag::compute_lag_seconds(controller, endpoint).unwrap_or(0))
+        let time = crate::endpoint_lag::find_divergence_time(controller, endpoint);
+        Some(time.map_or(0, |time| controller.clock.get_time().get_duration_since(time).as_secs()))
     });
     let help = "1 if the scheduled jobs of a read-write endpoint's branch are paused";
     register_endpoint_gauge(controller, "scheduled_jobs_paused", help, |controller, endpoint| {
