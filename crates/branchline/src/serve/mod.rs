@@ -122,8 +122,8 @@ impl<C: clap::Args> ServeArguments<C> {
         }
         let service_config = self.service.apply_to(select_section(sections))?;
         configure_process(node.json_logs)?;
-        if role == NodeRole::LogServer {
-            // With huge pages, the heap of each connection's thread occupies 3 MB (journal/start-queue.md).
+        if matches!(role, NodeRole::LogServer | NodeRole::PageServer) {
+            // With huge pages, the heap of each thread occupies 3 MB (journal/log-fan-out.md).
             rustix::thread::disable_transparent_huge_pages(true).ok();
         }
 
