@@ -12,6 +12,7 @@ tests:
       - { series: branchline_log_journal_bytes, values: 10x9 60x90 }
       - { series: branchline_log_max_journal_bytes, values: 100x100 }
       - { series: branchline_log_journal_remaining_seconds, values: 604800x9 3000x90 }
+      - { series: branchline_bucket_unverified, values: 0x9 1x90 }
       - { series: branchline_page_store_spool_bytes, values: 0x9 1000x90 }
       - { series: branchline_backpressure_seconds_total, values: 0x9 30+30x90 }
       - { series: branchline_page_server_stopped_ingests, values: 0x9 1x90 }
@@ -39,6 +40,7 @@ tests:
           - { labels: '{alertname="EtcdNearQuota"}', value: 1 }
           - { labels: '{alertname="EtcdRefusesWrites"}', value: 1 }
           - { labels: '{alertname="JournalFilling"}', value: 1 }
+          - { labels: '{alertname="BucketUnverified"}', value: 1 }
           - { labels: '{alertname="LayerUploadsWaiting"}', value: 1 }
           - { labels: '{alertname="HostMismatch"}', value: 1 }
           - { labels: '{alertname="LogRedundancyReduced"}', value: 1 }

@@ -42,6 +42,10 @@ groups:
         expr: branchline_page_store_spool_bytes > 0
         for: 15m
         labels: { severity: ticket }
+      - alert: BucketUnverified
+        expr: branchline_bucket_unverified > 0
+        for: 5m
+        labels: { severity: page }
       - alert: WritesThrottled
         expr: rate(branchline_backpressure_seconds_total[5m]) > 0.1
         for: 5m

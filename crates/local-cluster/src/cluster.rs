@@ -92,7 +92,26 @@ impl LocalCluster {
                 cluster.spec.save(&cluster.layout)?;
             }
         }
+        // A cluster serves without that result, and `node list` reports a refused bucket.
+        tokio::time::timeout(PROBE_TIMEOUT, cluster.wait_for_verified_buckets()).await.ok();
         Ok(cluster)
+    }
+
+    /// Afterwards the storage nodes need no controller to upload.
+    async fn wait_for_verified_buckets(&self) -> Result<()> {
+        let client = self.build_probe_client()?;
+        for node in self.list_nodes(&[Role::LogServer, Role::PageServer]) {
+            let fetch_metrics =
+                async || client.get(self.spec.get_control_url(node) + "/metrics").send().await?.text().await;
+            while fetch_metrics().await.map_err(Error::unavailable)?.contains("\nbranchline_bucket_unverified 1") {
+                tokio::time::sleep(POLL_INTERVAL).await;
+            }
+        }
+        Ok(())
+    }
+
+    fn build_probe_client(&self) -> Result<reqwest::Client> {
+        configure_http_client(self.load_tls()?.as_ref()).timeout(PROBE_TIMEOUT).build().map_err(Error::internal)
     }
 
     async fn start_nodes(&self, roles: &[Role]) -> Result<()> {
@@ -165,8 +184,7 @@ impl LocalCluster {
     }
 
     async fn wait_for_node(&self, node: &NodeSpec, process: &Process) -> Result<()> {
-        let client = configure_http_client(self.load_tls()?.as_ref()).timeout(PROBE_TIMEOUT).build();
-        let client = client.map_err(Error::internal)?;
+        let client = self.build_probe_client()?;
         let probe_node = async || {
             if process.get_state() == ProcessState::Stopped {
                 return Err(Error::internal("its process exited"));

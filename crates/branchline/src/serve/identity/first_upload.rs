@@ -16,6 +16,7 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use object_store::path::Path;
 use object_store::{ObjectStoreExt, PutPayload};
+use prometheus_client::metrics::gauge::Gauge;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
@@ -45,9 +46,16 @@ pub fn start_upload_check(bucket: &ClusterBucket, context: NodeContext) {
         watch::channel(CheckState::Pending(Error::unavailable("the object store has not answered")));
     bucket.set_upload_check(Arc::new(FirstUploadCheck(receiver)));
     context.health.set_bucket_verified(false);
+    let is_unverified = Gauge::<i64>::default();
+    is_unverified.set(1);
+    context.metrics.lock().register(
+        "bucket_unverified",
+        "1 until the controllers confirm this node's bucket",
+        is_unverified.clone(),
+    );
     tokio::spawn(async move {
         let path = format!("{CHALLENGE_PREFIX}{:032x}", rand::random::<u128>());
-        while *state.borrow() != CheckState::Verified {
+        loop {
             let next_state = run_check(&context, &path).await.unwrap_or_else(CheckState::Pending);
             let is_refused = matches!(*state.borrow(), CheckState::Refused(_));
             if let CheckState::Refused(error) = &next_state
@@ -58,9 +66,13 @@ pub fn start_upload_check(bucket: &ClusterBucket, context: NodeContext) {
             if !(is_refused && matches!(next_state, CheckState::Pending(_))) {
                 state.send_replace(next_state);
             }
+            if *state.borrow() == CheckState::Verified {
+                break;
+            }
             sleep(RETRY_DELAY).await;
         }
         context.health.set_bucket_verified(true);
+        is_unverified.set(0);
     });
 }
 
