@@ -9,27 +9,26 @@ use std::time::Duration;
 pub(crate) const MIN_TIMED_PAGES: usize = 8;
 /// The rate at which a server's thread reads and compresses pages.
 const COMPRESSION_BYTES_PER_SECOND: u32 = 300_000_000;
-/// Compression starts if more than a quarter of the replies are slow. Preemption makes some look slow, and a client
-/// that waits for one server finds the others' replies buffered.
-const SLOW_REPLY_SCORE: u8 = 3;
-const MIN_SLOW_SCORE: u8 = 8;
-const MAX_SCORE: u8 = 16;
+/// The sums describe about this many replies. A client that waits for one server finds the others' replies buffered, so
+/// most replies can look fast on a slow link.
+const AVERAGED_REPLY_COUNT: u32 = 16;
 
+/// Sums in which earlier replies have less weight.
 #[derive(Default)]
 pub(crate) struct LinkSpeed {
-    score: u8,
+    transfer_time: Duration,
+    compression_time: Duration,
 }
 
 impl LinkSpeed {
     pub fn record_reply(&mut self, byte_count: usize, transfer_time: Duration) {
-        self.score = match transfer_time > Duration::from_secs(byte_count as u64) / COMPRESSION_BYTES_PER_SECOND {
-            true => MAX_SCORE.min(self.score + SLOW_REPLY_SCORE),
-            false => self.score.saturating_sub(1),
-        };
+        let add_sample = |sum: &mut Duration, sample| *sum = *sum - *sum / AVERAGED_REPLY_COUNT + sample;
+        add_sample(&mut self.transfer_time, transfer_time);
+        add_sample(&mut self.compression_time, Duration::from_secs(byte_count as u64) / COMPRESSION_BYTES_PER_SECOND);
     }
 
     pub fn is_slow(&self) -> bool {
-        self.score >= MIN_SLOW_SCORE
+        self.transfer_time > self.compression_time
     }
 }
 
@@ -38,12 +37,13 @@ mod tests {
     use super::*;
 
     #[test]
-    fn link_is_slow_only_while_many_replies_are() {
+    fn link_is_slow_while_the_mean_rate_of_recent_replies_is() {
         let mut speed = LinkSpeed::default();
-        for (slow_interval, expected) in [(10, false), (1, true), (3, true), (10, false)] {
+        for (slow_interval, slow_millis, expected) in [(10, 10, false), (1, 10, true), (8, 80, true), (10, 10, false)] {
             for index in 0..100 {
-                speed.record_reply(1 << 20, Duration::from_millis(if index % slow_interval == 0 { 10 } else { 1 }));
-                assert!(index < 30 || speed.is_slow() == expected, "slow_interval={slow_interval}, index={index}");
+                let transfer_millis = if index % slow_interval == 0 { slow_millis } else { 1 };
+                speed.record_reply(1 << 20, Duration::from_millis(transfer_millis));
+                assert!(index < 50 || speed.is_slow() == expected, "slow_interval={slow_interval}, index={index}");
             }
         }
     }

@@ -24,8 +24,11 @@ const INITIAL_WINDOW_PAGES: f64 = 32.0;
 const MIN_TARGET_DELAY: Duration = Duration::from_millis(3);
 /// The least of these round trips shows the standing queue, without bursts and scheduling delays.
 const PROBES_PER_UPDATE: usize = 3;
-/// A busy CPU delays the probes of single updates too, and compression would make it busier.
-const MIN_SATURATED_UPDATES: usize = 8;
+/// An update without a queue subtracts 1, so a link is saturated if over a fifth of the updates find one. Compression
+/// itself empties the queue for a while, and a busy CPU delays the probes of single updates too.
+const QUEUE_SCORE: usize = 4;
+const MIN_SATURATED_SCORE: usize = 3 * QUEUE_SCORE;
+const MAX_SCORE: usize = 64;
 const MIN_PROBE_INTERVAL: Duration = Duration::from_millis(3);
 const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
 const RECONNECT_DELAY: Duration = Duration::from_millis(100);
@@ -36,8 +39,7 @@ struct WindowState {
     min_round_trip: Duration,
     /// Since the last update.
     received_page_count: usize,
-    /// The consecutive updates that have found a standing queue.
-    queued_update_count: usize,
+    saturation_score: usize,
 }
 
 impl WindowState {
@@ -46,7 +48,7 @@ impl WindowState {
             window_pages: INITIAL_WINDOW_PAGES,
             min_round_trip: Duration::MAX,
             received_page_count: 0,
-            queued_update_count: 0,
+            saturation_score: 0,
         }
     }
 
@@ -56,7 +58,10 @@ impl WindowState {
         let target_delay = MIN_TARGET_DELAY.max(self.min_round_trip / 2);
         let received_pages = std::mem::take(&mut self.received_page_count) as f64;
         let is_queue_empty = round_trip < self.min_round_trip + target_delay / 4;
-        self.queued_update_count = if is_queue_empty { 0 } else { self.queued_update_count + 1 };
+        self.saturation_score = match is_queue_empty {
+            true => self.saturation_score.saturating_sub(1),
+            false => MAX_SCORE.min(self.saturation_score + QUEUE_SCORE),
+        };
         // Once the link is full, only its own pages are scaled. Scaling those that wait for the object store too would
         // overcorrect, and the window would oscillate.
         let scaled_pages = match is_queue_empty {
@@ -82,7 +87,7 @@ pub struct Window {
 
 impl Window {
     pub fn is_link_saturated(&self) -> bool {
-        self.state.lock().queued_update_count >= MIN_SATURATED_UPDATES
+        self.state.lock().saturation_score >= MIN_SATURATED_SCORE
     }
 
     /// Records the pages that arrived since the stream's last call, and returns how many it may have pending.
