@@ -90,3 +90,24 @@ The test for a full disk uses `RLIMIT_FSIZE`, which needs no mount and also fail
 
 With the checksum's comparison removed, the test that restores older cache files returned the previous version of all
 12,000 rows and no error. With the last-written LSN replaced by the start LSN, its cluster test read an old row.
+
+## Hits without system calls
+
+A hit made an `fstat` and a `pread`, where stock PostgreSQL makes one `pread`.
+
+|Option|Verdict|
+|---|---|
+|Map all cache files|A failing disk would raise `SIGBUS`. With small pages, 200 backends would need up to 400 MB of page tables for each GB|
+|Allocate huge pages at the start|Every server would take its whole budget at once, and warming would pay for first touches (warming.md)|
+|Order the files by way, and give their used prefix huge pages after warming (chosen)|Only that prefix is mapped in use. A backend that had scanned 400 MB had 144 kB of page tables|
+|Relation sizes in shared memory|A second copy of what the placeholders hold|
+|Each descriptor remembers its size until any file is truncated (chosen)|One shared counter|
+
+|On a machine with a load average of 140, alternately|Before|After|
+|---|---|---|
+|`pg_prewarm` in `read` mode, CPU µs a page|4.7, 4.0, 4.8|2.7, 2.0, 1.6|
+|Skewed look-ups by key, 8 clients, CPU µs|17.2, 15.8, 16.6|14.7, 15.4, 13.8|
+|`fstat` and `pread` calls for 10,000 random reads, half of them from shared buffers|4,788 and 4,788|Under 200, and 487|
+
+The two changes were not timed apart. In `benchmarks/page-costs.sh`, random reads with their SQL took 1.05 to 1.3 times stock's
+CPU time, and 1.0 to 1.3 on 204a753. Scans took 0.73 to 0.98 times, and 0.82 to 0.97.

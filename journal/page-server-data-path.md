@@ -99,3 +99,30 @@ side, at the price of a busy core; it was not tried.
 
 With a cache of 1/8 of the data, pgbench's tpcb-like reached 82%, 79% and 99% of its cached rate on a host that withheld
 140 CPU seconds, against a target of 85%. The page servers then spent 131–171 µs on a transaction instead of 9–26 µs.
+
+## Compression only where the link is the bound
+
+Every reply to another address was compressed. In profiles of 204a753, zstd had about half of the read threads' samples for
+single pages, and 70% for a scan. All runs here had TLS and 5 cores of a machine with a load average of 90 to 150.
+
+|`benchmarks/page-costs.sh`, 0.5 ms round trips, CPU µs|204a753: page servers|Now|204a753: backend|Now|
+|---|---|---|---|---|
+|Miss, 1 client|250, 257, 243|250, 195, 203|178, 186, 209|185, 174, 184|
+|Miss, 16 clients|176, 169, 137|108, 113, 52|131, 143, 114|131, 131, 66|
+|Scan|30, 30, 27|13, 14, 15|14, 14, 13|10, 11, 11|
+
+The scan's gain includes encrypting one TLS record at a time. That removed `memmove`, with 28%, from the top of the page servers'
+profile, and was not timed alone. It still leads the backend's, with 30%.
+
+|Signal|Result on a link of 40 MB/s, where 204a753 warms with 53 MB in 1.4 to 1.5 s|
+|---|---|
+|Warming: eight consecutive probes find a queue|125 and 154 MB, in 3.2 and 3.9 s. Compression empties the queue, and so switches itself off|
+|Warming: over a fifth of the probes find one (chosen)|60 to 64 MB, in 1.8 to 2.0 s. It now also starts with compression|
+|Scan: over a quarter of the replies are slow|107 µs a page, against 72. A backend waits for one server, and finds the others' replies buffered|
+|Scan: the mean rate from a reply's first byte to its last (chosen)|81 and 133 µs, against 72 and 113|
+
+Saturated cores look like a slow link to both signals, which then cost what 204a753 did. Single misses are never compressed. That
+loses where they alone fill the link: 32 clients read 5,600 pages a second on it, against 8,300.
+
+Sending stored LZ4 images unchanged was not built. Decompression had 1% of the scan's profile, and a page that inserts have
+filled is stored as its records.

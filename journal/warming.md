@@ -140,3 +140,10 @@ On separate machines, a swap from host A to B and back within 10 s put a 6 GB ca
 and no message. The first server was still retiring and held the budget. Waiting for it would not help a swap within one
 host, where it retires only afterwards. A server now shares the reservation of its branch's previous server, and a cache
 that goes to disk logs a warning.
+
+## Priority after a restore
+
+Warming ran at nice 10 on both sides, below the backends, although a warmed page costs a fraction of the miss that it prevents. A
+restore's or failover's now has the priority of the backends and their reads. Beside 48 saturating readers, 450 MB loaded in 1.06
+and 1.11 s, against 1.59 s in one run before, on a machine with a load average of 140. Over 0.5 ms links it took 1.3 to 1.7 s, against
+1.6 and 3.0 s on 204a753. Both comparisons include the changes to compression and copies. The effect on the parent was not measured.

@@ -28,6 +28,8 @@ const PROBES_PER_UPDATE: usize = 3;
 /// itself empties the queue for a while, and a busy CPU delays the probes of single updates too.
 const QUEUE_SCORE: usize = 4;
 const MIN_SATURATED_SCORE: usize = 3 * QUEUE_SCORE;
+/// A slow link needs some updates to build a queue, and a fast one loses little meanwhile.
+const INITIAL_SCORE: usize = 2 * MIN_SATURATED_SCORE;
 const MAX_SCORE: usize = 64;
 const MIN_PROBE_INTERVAL: Duration = Duration::from_millis(3);
 const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
@@ -48,7 +50,7 @@ impl WindowState {
             window_pages: INITIAL_WINDOW_PAGES,
             min_round_trip: Duration::MAX,
             received_page_count: 0,
-            saturation_score: 0,
+            saturation_score: INITIAL_SCORE,
         }
     }
 
