@@ -182,7 +182,6 @@ pub fn format_branch(branch: &Branch) -> String {
         ("Endpoints", format_list(&branch.endpoints)),
         ("Server", format_server(branch)),
     ]) + &warnings
-        + &super::endpoint::format_disabled_subscriptions(&branch.disabled_subscriptions)
 }
 
 fn format_server(branch: &Branch) -> String {

@@ -6,6 +6,7 @@ use futures::{StreamExt, stream};
 use reqwest::Method;
 
 use super::branch::format_branch;
+use super::endpoint::format_disabled_subscriptions;
 use crate::api_client::ApiClient;
 use crate::output::{Output, start_progress_bar};
 use crate::values::BranchName;
@@ -26,10 +27,11 @@ pub struct RecoverArguments {
 
 fn describe_recovery(branch: &Branch) -> String {
     let name = format!("{}/{}", branch.database, branch.name);
-    match branch.recovered_end {
+    let outcome = match branch.recovered_end {
         Some(end) => format!("The data of {name} ends at {}, LSN {}. Any later commit is lost.", end.time, end.lsn),
         None => format!("{name} has lost no commit."),
-    }
+    };
+    outcome + &format_disabled_subscriptions(&branch.disabled_subscriptions)
 }
 
 impl RecoverArguments {
