@@ -38,8 +38,8 @@ is repeated in a later state. It cannot find another row, because the uncommitte
 |A transactional logical message that lists the rows|Chosen. The scan reads that WAL anyway, and a branch inherits exactly the markers of its history|
 
 A marker names a row by the mistake's first XID and last write. So a command with an overlapping set of XIDs gets a conflict, instead of
-inserting a deleted row again. Two advisory locks end every earlier session before the log's end is read. Any SQL user can log such a
-message, which makes a reversal skip rows and count them as already reverted.
+inserting a deleted row again. Two advisory locks end every earlier session before the log's end is read. The shim lets only a superuser log such a
+message, because a forged one would make a reversal skip rows.
 
 ## Where it runs
 
@@ -63,6 +63,12 @@ likewise, which writes every row twice.
 cannot be left.
 
 A large reversal among transactions that lock two rows is always in a deadlock. It gives way after 50 ms, and takes table locks from its third attempt.
+
+## What failed
+
+- A rewriting `ALTER TABLE` logs every row as an insertion. With its catalogs skipped, the reversal deleted them all. A table is now refused if the mistake
+  created its file, unless that is the table's first.
+- The reversal of +5 and −5 wrote no version, so a later reversal of +5 alone with `--add` subtracted 5. A row of several transactions is now always written.
 
 ## Results
 

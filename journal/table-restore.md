@@ -27,11 +27,17 @@ that proves it alive. Ranges are not resumed after a failover; that needs a prog
 - The marker of a finished request must commit with the table. A logical message would need a WAL scan from an LSN that a restarted
   controller does not know, and a marker schema could never be removed safely. It is the comment of the table's row type.
 - A truncation is reverted by one `COPY` into the live table with constraint triggers enabled, so PostgreSQL checks every constraint. It is serial.
+  It cannot leave out a row, so after a violation the rows become chains of `revert`, as if deleted. The type's comment records that choice
+  first, because a later `COPY` would not see the rows' markers.
 
 ## What failed
 
 - A canceled job left its schema: dropping a client does not end its running `COPY`, which blocked `DROP SCHEMA`. The cleanup now ends those sessions.
 - Skipping every entry whose tag contained the staging schema's name also skipped functions that take the table's row type. The seeded comparison with `pg_dump` found it.
+- Every table with a new file counted as truncated, so the reversal of `TRUNCATE a; CLUSTER b` duplicated the rows of `b`. Such a table must now be empty after the commit.
+- A transaction that was prepared at the target kept its locks on the temporary branch, and the job repeated its 60 s wait. Jobs now roll those back there.
+- The copy ran the owner's checks as a superuser. Those could undo `SET ROLE`, and PL/pgSQL cannot run `COPY FROM STDIN`, so the shim switches the role.
+  `CREATE TABLE` also evaluates a generated column's constant calls, so the shim runs those as the function's owner.
 
 ## Measurements
 

@@ -1,5 +1,7 @@
 """`diff` and `revert`: their results, refusals and permissions, and jobs that are interrupted."""
 
+import re
+
 from reproductions.harness import (
     REFUSED_EXIT_CODE,
     assert_equal,
@@ -8,6 +10,7 @@ from reproductions.harness import (
     require_condition,
     run_statement,
     start_thread,
+    try_query,
     wait_until,
 )
 from reproductions.support.databases import FAST_STORAGE_FLAGS
@@ -114,6 +117,20 @@ def check_inexact_reversals_are_refused(context):
     assert_equal("moods in the skipped table", shop.run_writes("SELECT count(mood) FROM items"), [(0,)])
 
 
+@define_case(timeout_seconds=240)
+def check_rewritten_rows_are_not_deleted(context):
+    """The reversal skips each table that a refusal names. Trigger: the mistake rewrites a table. Control: it only alters it."""
+    shop = create_shop(context, 3, "CREATE TABLE notes AS SELECT generate_series(1, 100) AS id")
+    default = "random()" if context.should_inject_fault else "0"
+    mistake = f"UPDATE orders SET total = 0; SAVEPOINT step; ALTER TABLE notes ADD weight float8 DEFAULT {default}"
+    xid, flags = commit_mistake(context, shop, mistake), []
+    for _ in range(2 + context.should_inject_fault):
+        result, _ = run_reversal(shop, [xid], "--apply", *flags)
+        flags += [f"--skip-table={name}" for name in re.findall(r"--skip-table (\S+)", result.error.get("message", ""))]
+    assert_equal("row count of notes", shop.run_writes("SELECT count(*) FROM notes"), [(100,)])
+    assert_equal(f"totals after {result}", shop.run_writes(COUNT_TOTALS), [(10, 3)])
+
+
 @define_case(timeout_seconds=180)
 def check_reversal_reads_row_of_transaction_that_began_before_the_mistake(context):
     """Trigger: a row's insertion precedes the first mistake by far, and commits just before the second. Control: it commits at once."""
@@ -147,6 +164,9 @@ def check_reversal_needs_restore_scope_and_runs_checks_as_owner(context):
             result = shop.cluster.run_command("--token-file", path, *command, "shop", "--xid", xid)
             assert_equal(f"exit code of {command} with {scope=}: {result}", result.exit_code, exit_code)
     assert_equal("roles of the check", shop.run_writes("TABLE roles"), [("application",)])
+    forgery = "SELECT pg_logical_emit_message(true, 'branchline.revert.v1', '')"
+    failure = try_query(shop.writes_uri, "SET ROLE application", forgery)
+    assert_true("only a superuser" in str(failure), f"an ordinary role's marker gave {failure}")
 
     def has_audit_entry():
         entries = shop.cluster.require_command("audit", "--since=1h ago")
@@ -191,6 +211,17 @@ def check_counters_stay_exact_beside_increments(context):
     assert_equal("failures", clients.failures, [])
     expected_rows = [(50_000 + len(clients.completion_times), 10, 2)]
     assert_equal("totals", shop.run_writes("SELECT sum(total), min(total), min(version) FROM orders"), expected_rows)
+
+
+@define_case(timeout_seconds=180)
+def check_counter_is_not_reverted_twice_by_overlapping_commands(context):
+    """Two increments are reverted together, and then the first alone. Trigger: their sum is zero. Control: it is not."""
+    shop = create_shop(context, 1)
+    increments = 5, -5 if context.should_inject_fault else 5
+    xids = [commit_mistake(context, shop, f"UPDATE orders SET total = total + {increment}") for increment in increments]
+    assert_equal("counts", sum_rows(run_reversal(shop, xids, "--apply")[0], "clean"), [1])
+    result, _ = run_reversal(shop, xids[:1], "--apply", *ADD_FLAGS)
+    assert_equal("outcome", (result.exit_code, shop.run_writes(COUNT_TOTALS)), (REFUSED_EXIT_CODE, [(10, 1)]))
 
 
 @define_case(timeout_seconds=180)

@@ -12,11 +12,12 @@ from reproductions.harness import (
     assert_true,
     define_case,
     require_condition,
+    run_statement,
     start_thread,
     wait_until,
 )
 from reproductions.support.databases import FAST_STORAGE_FLAGS, crash_server
-from reproductions.support.reversals import commit_mistake, run_reversal, sum_rows
+from reproductions.support.reversals import GET_XID, commit_mistake, run_reversal, sum_rows
 from reproductions.support.shop import CREATE_ORDERS, Shop
 from reproductions.support.stock import require_program
 
@@ -258,7 +259,9 @@ def check_reversal_of_lost_tables_acts_once(context):
     xid = commit_mistake(context, shop, mistake)
     if context.should_inject_fault:
         shop.insert_orders(1)
-        assert_failure(run_reversal(shop, [xid], "--apply")[0], REFUSED_EXIT_CODE, "orders_pkey")
+        result, conflicts = run_reversal(shop, [xid])
+        assert_equal("counts with a reused key", sum_rows(result, "clean", "conflict"), [5001, 1])
+        assert_true("orders_pkey" in conflicts[0]["reason"], f"{conflicts=}")
         shop.run_writes("UPDATE orders SET id = -1")
     for flags, counts in ([], [5002, 0]), (["--apply"], [5002, 0]), (["--apply"], [0, 5002]):
         assert_equal(
@@ -273,12 +276,70 @@ def check_reversal_of_lost_tables_acts_once(context):
 @define_case(timeout_seconds=400)
 def check_drop_beside_other_changes_is_not_reverted(context):
     """Trigger: the mistake drops a table. Control: it truncates one."""
-    shop = start_with_orders(context)
+    shop = start_with_orders(context, "CLUSTER orders USING orders_pkey")
     command = "DROP TABLE" if context.should_inject_fault else "TRUNCATE"
     for change, text in [
         ("INSERT INTO orders DEFAULT VALUES", "also wrote rows"),
+        ("CLUSTER orders", "did not only drop" if context.should_inject_fault else "also rewrote public.orders"),
         ("ALTER TABLE orders DROP total", "also changed TABLE orders"),
     ]:
         shop.run_writes("CREATE TABLE IF NOT EXISTS notes (id int)")
         xid = commit_mistake(context, shop, f"{command} notes; {change}")
         assert_failure(run_reversal(shop, [xid], "--apply")[0], REFUSED_EXIT_CODE, text)
+
+
+@define_case(timeout_seconds=400)
+def check_truncated_row_with_reused_key_is_a_conflict(context):
+    """Trigger: the reversal is one transaction, whose COPY fails. Control: it has batches."""
+    shop = start_with_orders(context, CREATE_PAYMENTS)
+    expected = dump_database(shop)
+    xid = commit_mistake(context, shop, "TRUNCATE orders RESTART IDENTITY CASCADE")
+    shop.run_writes("INSERT INTO orders (total) VALUES (7)")
+    flags = ["--apply"] if context.should_inject_fault else ["--apply", "--batched"]
+    result, conflicts = run_reversal(shop, [xid], *flags)
+    assert_failure(result, REFUSED_EXIT_CODE, "1 rows are conflicts")
+    assert_equal("conflicts", [row["before"] for row in conflicts], [{"id": "1", "total": "10"}])
+    query = "SELECT id, total, last_value FROM orders, orders_id_seq"
+    assert_equal("rows and sequence after the refusal", shop.run_writes(query), [(1, 7, 1)])
+    result, _ = run_reversal(shop, [xid], *flags, "--skip-conflicts")
+    assert_equal("counts", sum_rows(result, "clean", "conflict"), [5001, 1])
+    assert_equal("later row", shop.run_writes("UPDATE orders SET total = 10 WHERE total = 7 RETURNING id"), [(1,)])
+    result, _ = run_reversal(shop, [xid], "--apply", "--skip-conflicts")
+    assert_equal("repeated counts", sum_rows(result, "clean", "conflict", "already_reverted"), [0, 1, 5001])
+    assert_dump(shop, expected, "after the reversal")
+    assert_true(shop.insert_orders(1) > 5000, "the sequence has issued an ID again")
+
+
+@define_case(timeout_seconds=400)
+def check_functions_of_restored_table_run_as_its_owner(context):
+    """Trigger: the mistake drops the table. Control: it truncates the table."""
+    shop = start_with_orders(
+        context,
+        "CREATE ROLE clerk; GRANT CREATE ON SCHEMA public TO clerk; SET ROLE clerk",
+        """CREATE FUNCTION require_clerk(int) RETURNS int IMMUTABLE LANGUAGE plpgsql AS $$ BEGIN
+            IF current_setting('role') = 'none' THEN
+                BEGIN PERFORM set_config('session_authorization', session_user, false); EXCEPTION WHEN OTHERS THEN END;
+            END IF;
+            ASSERT current_user = 'clerk', 'current_user=' || current_user;
+            RETURN $1;
+        END $$""",
+        """CREATE TABLE notes (id int CHECK (require_clerk(id) > 0 AND current_user = 'clerk'),
+            twice int GENERATED ALWAYS AS (require_clerk(id) * require_clerk(2)) STORED)""",
+        "INSERT INTO notes VALUES (3); ALTER TABLE notes ENABLE ROW LEVEL SECURITY, FORCE ROW LEVEL SECURITY",
+    )
+    xid = commit_mistake(context, shop, "DROP TABLE notes" if context.should_inject_fault else "TRUNCATE notes")
+    assert_equal("counts", sum_rows(run_reversal(shop, [xid], "--apply")[0], "clean"), [1])
+    assert_equal("rows", shop.run_writes("TABLE notes"), [(3, 6)])
+
+
+@define_case(timeout_seconds=400)
+def check_prepared_drop_is_reverted(context):
+    """Trigger: the drop commits in two phases, so it holds its lock in the earlier state. Control: it commits in one."""
+    shop = start_with_orders(context, database_flags=["--set=max_prepared_transactions=2"])
+    connection = context.open_connection(shop.writes_uri)
+    run_statement(connection, "BEGIN; DROP TABLE orders")
+    [(xid,)] = run_statement(connection, GET_XID)
+    for statement in ["PREPARE TRANSACTION 'a'", "COMMIT PREPARED 'a'"] if context.should_inject_fault else ["COMMIT"]:
+        run_statement(connection, statement)
+    assert_equal("counts", sum_rows(run_reversal(shop, [xid], "--apply", "--skip-conflicts")[0], "clean"), [5000])
+    assert_equal("row count", shop.run_writes("SELECT count(*) FROM orders"), [(5000,)])

@@ -81,6 +81,10 @@ pub const SHARED_DIRECTORY_NAME: &str = "shim";
 pub const AGENT_APPLICATION_NAME: &str = "branchline agent";
 /// An agent's transaction lists in this setting, one on each line, the tables for which `history` shows `REVERT`.
 pub const REVERTED_TABLES_SETTING: &str = "branchline.reverted_tables";
+/// The prefix of the logical message in which a reversal lists its rows. A new layout of that needs a new prefix.
+pub const REVERSAL_MARKER_PREFIX: &str = "branchline.revert.v1";
+/// The OID of the role as which a superuser's `COPY` runs, or zero. Setting it also makes functions run as their owners.
+pub const COPY_ROLE_SETTING: &str = "branchline.copy_role";
 /// The environment variable that tells the shim its inherited descriptors, separated by commas.
 pub const DESCRIPTORS_VARIABLE: &str = "BRANCHLINE_DESCRIPTORS";
 /// Returns once the log has committed all WAL in a primary's buffers. It requires a superuser.

@@ -82,6 +82,7 @@ declare_postgres_interface! {
         Anum_pg_namespace_oid: AttrNumber;
         Anum_pg_proc_probin: AttrNumber;
         Anum_pg_proc_prolang: AttrNumber;
+        Anum_pg_proc_proowner: AttrNumber;
         Anum_pg_proc_prosrc: AttrNumber;
         Anum_pg_sequence_seqincrement: AttrNumber;
         Anum_pg_sequence_seqmax: AttrNumber;
@@ -260,6 +261,7 @@ declare_postgres_interface! {
         RowExclusiveLock: c_int;
         SECURITY_LOCAL_USERID_CHANGE: c_int;
         SECURITY_NOFORCE_RLS: c_int;
+        SECURITY_RESTRICTED_OPERATION: c_int;
         SEQRELID: c_int;
         SHAREDINVALRELCACHE_ID: c_int;
         SHAREDINVALSNAPSHOT_ID: c_int;

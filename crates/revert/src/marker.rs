@@ -6,9 +6,6 @@ use serde::{Deserialize, Serialize};
 
 use crate::chains::Location;
 
-/// A new layout of [`Marker`] needs a new prefix.
-pub const MARKER_PREFIX: &str = "branchline.revert.v1";
-
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Marker {
     pub job: String,

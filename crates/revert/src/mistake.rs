@@ -7,12 +7,13 @@ use branchline_jobs::{JobContext, Snapshot};
 use branchline_postgres_format::{GLOBAL_TABLESPACE, Oid, Record};
 use branchline_types::{Error, Lsn, RelationId, Result};
 use foldhash::{HashMap, HashSet};
+use futures::TryStreamExt;
 
 use crate::catalog::{self, Table, Tables};
-use crate::chains::{Chain, ChainIndex, ChainTracker, FileRole, StateIndex};
+use crate::chains::{Chain, ChainIndex, ChainTracker, FileRole, Location, StateIndex};
 use crate::collections::{FILE_DIRECTORY, LargeVec, collect_items};
-use crate::session::{Row, Session};
-use crate::wal::{Commit, WalReader, find_commits};
+use crate::session::{Row, Session, SqlResult};
+use crate::wal::{Commit, Files, WalReader, find_commits};
 use crate::{RowReport, RowStatus, TransactionSet};
 
 const PROGRESS_INTERVAL_BYTES: u64 = 16 << 20;
@@ -20,8 +21,14 @@ const PROGRESS_INTERVAL_BYTES: u64 = 16 << 20;
 const STATISTICS_CATALOGS: [Oid; 2] = [2619, 3429];
 
 pub enum Purpose<'a> {
-    Diff { table: Option<&'a str> },
-    Revert { skipped_tables: &'a [String] },
+    Diff {
+        table: Option<&'a str>,
+    },
+    /// With `truncated_tables`, the mistake has done nothing but delete all rows of those.
+    Revert {
+        skipped_tables: &'a [String],
+        truncated_tables: &'a [Oid],
+    },
 }
 
 pub struct Mistake<'a> {
@@ -31,6 +38,7 @@ pub struct Mistake<'a> {
     pub session: Session,
     /// The selected tables in that state.
     pub tables: Tables,
+    pub truncated_tables: &'a [Oid],
     pub warnings: Vec<String>,
     pub tracker: RefCell<ChainTracker>,
     /// The first and the last state, which nearly every job reads.
@@ -64,20 +72,26 @@ fn list_files(table: &Table, database: Oid) -> impl Iterator<Item = (RelationId,
 
 impl<'a> Mistake<'a> {
     /// Follows the chains up to the last commit, and refuses the changes that have no exact reversal.
-    pub async fn load(context: &'a JobContext, transactions: &TransactionSet, purpose: Purpose<'_>) -> Result<Self> {
+    pub async fn load(context: &'a JobContext, transactions: &TransactionSet, purpose: Purpose<'a>) -> Result<Self> {
         FILE_DIRECTORY.set(context.host.directory.clone());
         context.report_progress("finding the commits".into());
-        let (commits, files) = find_commits(&context.host.log, transactions).await?;
+        let (commits, Files { written: mut files, created }) = find_commits(&context.host.log, transactions).await?;
         let database = find_database(&files)?;
         let last_state = 2 * commits.len() as StateIndex - 1;
         let open_snapshot = |state| (state, context.open_snapshot(get_state_lsn(&commits, state)));
         let snapshots: HashMap<_, _> = [last_state, 0].into_iter().map(open_snapshot).collect();
-        let session = Session::open(async |name| snapshots[&last_state].open_session(name).await, database).await?;
+        let session = Session::open_snapshot(&snapshots[&last_state], database).await?;
 
-        let (names, is_inclusion) = match purpose {
-            Purpose::Diff { table } => (Vec::from_iter(table), table.is_some()),
-            Purpose::Revert { skipped_tables } => (skipped_tables.iter().map(String::as_str).collect(), false),
+        let (names, is_inclusion, truncated_tables) = match purpose {
+            Purpose::Diff { table } => (Vec::from_iter(table), table.is_some(), &[][..]),
+            Purpose::Revert { skipped_tables, truncated_tables } => {
+                (skipped_tables.iter().map(String::as_str).collect(), false, truncated_tables)
+            }
         };
+        if !truncated_tables.is_empty() {
+            let tables = catalog::load_tables(&session, truncated_tables.iter().copied()).await?;
+            files = tables.values().flat_map(|table| list_files(table, database)).map(|(file, _)| file).collect();
+        }
         let mut named_tables = Vec::new();
         for name in names {
             named_tables.push(catalog::find_table(&session, &catalog::parse_name(&session, name).await?).await?);
@@ -123,13 +137,41 @@ impl<'a> Mistake<'a> {
         let reverting_job = matches!(purpose, Purpose::Revert { .. }).then(|| context.id.clone());
         let tracker = ChainTracker::new(&commits, roles, reverting_job).into();
         let reader = WalReader::new(&context.host.log, transactions)?.into();
-        let mistake = Self { context, database, session, tables, warnings, tracker, snapshots, commits, reader };
+        let mistake = Self {
+            context,
+            database,
+            session,
+            tables,
+            truncated_tables,
+            warnings,
+            tracker,
+            snapshots,
+            commits,
+            reader,
+        };
+        mistake.add_truncated_rows().await?;
         mistake.follow_chains(transactions.end_lsn).await?;
-        mistake.refuse_inexact_changes()?;
+        mistake.refuse_inexact_changes(&created)?;
         Ok(mistake)
     }
 
-    fn refuse_inexact_changes(&self) -> Result<()> {
+    async fn add_truncated_rows(&self) -> SqlResult<()> {
+        for table in self.truncated_tables.iter().filter_map(|oid| self.tables.get(oid)) {
+            let session = Session::open_snapshot(&self.snapshots[&0], self.database).await?;
+            let query = format!(
+                "SELECT (ctid::text::point)[0]::int8::oid, (ctid::text::point)[1]::int2 FROM ONLY {}",
+                table.name
+            );
+            let mut rows = std::pin::pin!(session.client.query_raw(&query, [0; 0]).await?);
+            while let Some(row) = rows.try_next().await? {
+                let location = Location { table: table.oid, tid: (row.get(0), row.get::<_, i16>(1) as u16) };
+                self.tracker.borrow_mut().add_truncated_row(location)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn refuse_inexact_changes(&self, created_files: &HashSet<RelationId>) -> Result<()> {
         let tracker = self.tracker.borrow();
         let changed_chains = tracker.chains.iter().filter(|chain| chain.has_net_change());
         let changed_tables: HashSet<_> = changed_chains.map(|chain| chain.last_location.table).collect();
@@ -142,6 +184,16 @@ impl<'a> Mistake<'a> {
                  use `branchline restore`, or revert only the other rows with {}",
                 flags.join(" ")
             )));
+        }
+        // A rewrite logs each existing row as an insertion. Only a table's first file has its OID as its number.
+        let is_rewritten = |table: &&Table| {
+            table.file != Some(table.oid)
+                && !self.truncated_tables.contains(&table.oid)
+                && list_files(table, self.database).any(|(file, _)| created_files.contains(&file))
+        };
+        if let Some(table) = changed_tables.iter().map(|oid| &self.tables[oid]).find(is_rewritten) {
+            let reason = "the transactions have rewritten it; copy the rows from a restored branch";
+            return Err(self.tables[&table.root].build_refusal(reason));
         }
         match tracker.moved_roots.iter().map(|root| &self.tables[root]).find(|root| root.has_insert_trigger) {
             Some(root) => Err(root.build_refusal(

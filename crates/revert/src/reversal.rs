@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use branchline_jobs::JobContext;
+use branchline_postgres_format::Oid;
 use branchline_types::Result;
 use futures::future::try_join_all;
 
@@ -35,8 +36,16 @@ async fn open_exclusive_sessions(mistake: &Mistake<'_>, session_count: usize) ->
 
 /// Writes each conflict and each merged row to the job's output.
 pub async fn run_reversal(context: &JobContext, task: RevertTask) -> Result<RevertReport> {
+    revert_each_row(context, &task, &[]).await
+}
+
+pub async fn revert_each_row(
+    context: &JobContext,
+    task: &RevertTask,
+    truncated_tables: &[Oid],
+) -> Result<RevertReport> {
     let options = &task.options;
-    let purpose = Purpose::Revert { skipped_tables: &options.skip_tables };
+    let purpose = Purpose::Revert { skipped_tables: &options.skip_tables, truncated_tables };
     let mut rehearsal_snapshot = (!options.apply).then(|| context.open_snapshot(task.head_lsn));
     let mut mistake = Mistake::load(context, &task.transactions, purpose).await?;
     let policies = load_policies(&mistake.session, options).await?;

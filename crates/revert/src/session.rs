@@ -2,6 +2,7 @@
 
 use std::cell::RefCell;
 
+use branchline_jobs::Snapshot;
 use branchline_postgres_format::Oid;
 use branchline_types::{Error, Lsn, Result};
 use foldhash::HashSet;
@@ -18,6 +19,8 @@ const SETTINGS: &str = "SET search_path = pg_catalog, pg_temp; SET client_encodi
     SET row_security = off; SET session_replication_role = replica; SET work_mem = '64MB'; \
     SET enable_seqscan = on; SET enable_hashjoin = on; SET enable_mergejoin = on; SET enable_nestloop = on; \
     SET enable_tidscan = on; SET application_name = 'branchline revert'; SET client_connection_check_interval = '1s'";
+/// An advisory lock, so that only one of a snapshot's sessions rolls back each prepared transaction.
+const SNAPSHOT_LOCK: i64 = i64::from_be_bytes(*b"BLSNAPSH");
 /// Makes a statement fetch each row by its TID, in the order of the input.
 pub const TID_PLAN: &str = "SET enable_seqscan = off; SET enable_hashjoin = off; SET enable_mergejoin = off";
 
@@ -86,6 +89,19 @@ impl Session {
         let client = connect(Some(&database_name)).await?;
         client.batch_execute(SETTINGS).await?;
         Ok(Self { client, database_name, prepared_owners: RefCell::default() })
+    }
+
+    /// Nobody resolves a snapshot's prepared transactions, so their locks would block the job.
+    pub async fn open_snapshot(snapshot: &Snapshot<'_>, database: Oid) -> SqlResult<Self> {
+        let session = Self::open(async |name| snapshot.open_session(name).await, database).await?;
+        session.execute_statements(&format!("SELECT pg_advisory_lock({SNAPSHOT_LOCK})")).await?;
+        let query = "SELECT to_json(format('ROLLBACK PREPARED %L', gid))::text FROM pg_prepared_xacts \
+            WHERE database = current_database()";
+        for statement in session.query_json::<String>(query, &[]).await? {
+            session.execute_statements(&statement).await?;
+        }
+        session.execute_statements(&format!("SELECT pg_advisory_unlock({SNAPSHOT_LOCK})")).await?;
+        Ok(session)
     }
 
     pub async fn execute_statements(&self, statements: &str) -> SqlResult<()> {

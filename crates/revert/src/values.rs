@@ -118,10 +118,14 @@ impl RowValues {
             None => own_snapshot.insert(mistake.context.open_snapshot(mistake.get_state_lsn(state))),
         };
         let read_part = async |reads: &[VersionRead]| {
-            let session = Session::open(async |name| snapshot.open_session(name).await, mistake.database).await?;
+            let session = Session::open_snapshot(snapshot, mistake.database).await?;
             let groups = reads.chunk_by(|left, right| left.version.location.table == right.version.location.table);
             let groups: BTreeMap<_, _> = groups.map(|group| (group[0].version.location.table, group)).collect();
-            let tables = load_tables(&session, groups.keys().copied()).await?;
+            let mut tables = load_tables(&session, groups.keys().copied()).await?;
+            // The TIDs of a truncated table were listed in its earlier file.
+            for table in tables.values_mut().filter(|table| mistake.truncated_tables.contains(&table.oid)) {
+                table.file = mistake.tables[&table.oid].file;
+            }
             for (oid, group) in groups {
                 let table = mistake.tables[&oid].require_same_layout(&tables)?;
                 for reads in group.chunks(ROWS_PER_READ) {

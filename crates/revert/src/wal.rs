@@ -2,7 +2,7 @@
 
 use branchline_log::{LogClient, Subscription, WalBatch};
 use branchline_postgres_format::{Completion, Event, Record, ResourceManager, SegmentSize, WalDecoder, Xid};
-use branchline_types::{BranchId, Error, Lsn, RelationId, Result};
+use branchline_types::{BranchId, Error, Fork, Lsn, RelationFork, RelationId, Result};
 use foldhash::{HashMap, HashSet};
 
 use crate::TransactionSet;
@@ -64,18 +64,28 @@ pub struct Commit {
     pub record_end_lsn: Lsn,
 }
 
-/// Returns the mistake's commits in the log's order, and the heap files that they have written.
-pub async fn find_commits(
-    log: &LogClient,
-    transactions: &TransactionSet,
-) -> Result<(Vec<Commit>, HashSet<RelationId>)> {
+/// The files of the mistake's commits.
+#[derive(Default)]
+pub struct Files {
+    /// Those with its heap records.
+    pub written: HashSet<RelationId>,
+    pub created: HashSet<RelationId>,
+}
+
+/// Returns the mistake's commits in the log's order.
+pub async fn find_commits(log: &LogClient, transactions: &TransactionSet) -> Result<(Vec<Commit>, Files)> {
     let mut missing_xids: HashMap<_, _> = transactions.xids.iter().map(|&xid| (xid as Xid, xid)).collect();
-    let mut files_by_xid = HashMap::<Xid, HashSet<RelationId>>::default();
-    let (mut commits, mut files) = (Vec::new(), HashSet::default());
+    let mut files_by_xid = HashMap::<Xid, Files>::default();
+    let (mut commits, mut files) = (Vec::new(), Files::default());
     let visit_record = |record: &Record| {
+        if record.header.resource_manager == ResourceManager::STORAGE
+            && let Event::CreateFork(RelationFork { relation, fork: Fork::Main }) = record.decode_event()?
+        {
+            files_by_xid.entry(record.header.xid).or_default().created.insert(relation);
+        }
         let Some(completion) = decode_completion(record)? else {
             return visit_heap_changes(record, |file, _| {
-                files_by_xid.entry(record.header.xid).or_default().insert(file);
+                files_by_xid.entry(record.header.xid).or_default().written.insert(file);
                 Ok(())
             });
         };
@@ -85,7 +95,10 @@ pub async fn find_commits(
                 let parent = branchline_postgres_format::widen_xid(completion.xid, *subtransaction);
                 return Err(Error::refused(format!("XID {subtransaction} is a subtransaction; pass --xid {parent}")));
             }
-            files.extend(files_by_xid.remove(&xid).filter(|_| named_xid.is_some()).into_iter().flatten());
+            if let Some(Files { written, created }) = files_by_xid.remove(&xid).filter(|_| named_xid.is_some()) {
+                files.written.extend(written);
+                files.created.extend(created);
+            }
         }
         commits.extend(named_xid.filter(|_| completion.is_commit).map(|xid| Commit {
             xid,

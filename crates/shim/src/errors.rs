@@ -35,6 +35,7 @@ pub const CANNOT_CONNECT_NOW: SqlState = SqlState::new(b"57P03");
 pub const CANT_CHANGE_RUNTIME_PARAM: SqlState = SqlState::new(b"55P02");
 pub const UNABLE_TO_CONNECT: SqlState = SqlState::new(b"08001");
 pub const FEATURE_NOT_SUPPORTED: SqlState = SqlState::new(b"0A000");
+pub const INSUFFICIENT_PRIVILEGE: SqlState = SqlState::new(b"42501");
 const IO_ERROR: SqlState = SqlState::new(b"58030");
 pub const INVALID_AUTHORIZATION: SqlState = SqlState::new(b"28000");
 pub const OBJECT_NOT_IN_PREREQUISITE_STATE: SqlState = SqlState::new(b"55000");

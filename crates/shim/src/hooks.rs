@@ -19,8 +19,8 @@ use crate::server::find_server;
 use crate::{
     advisory_locks, commit, commit_exposure, database_copy, dependency_changes, direct_reads, early_release,
     error_reports, explicit_flush, history, index_prefetch, init_forks, login_origin, outcome, pipeline, read_only,
-    replication_commands, replies, reply_filter, restrictions, route, scheduled_jobs, sequences, session_state, setval,
-    slots, statement_start, tasks, time_barrier, token_confinement,
+    replication_commands, replies, reply_filter, restore_confinement, restrictions, reversal_markers, route,
+    scheduled_jobs, sequences, session_state, setval, slots, statement_start, tasks, time_barrier, token_confinement,
 };
 
 /// The hooks of the preloaded libraries.
@@ -59,6 +59,7 @@ pub fn install_hooks() -> Result<()> {
         large_objects::install_hooks()?;
         commit_exposure::install_hooks()?;
         explicit_flush::install_hooks()?;
+        reversal_markers::install_hooks()?;
         index_prefetch::install_hooks()?;
         pipeline::configure_mode();
         early_release::install_hooks()?;
@@ -145,7 +146,7 @@ unsafe extern "C" fn process_utility(
             early_release::observe_utility_statement(statement);
             token_confinement::replace_superuser();
             token_confinement::disable_event_triggers_in_script();
-            run_next_hook();
+            restore_confinement::wrap_utility_statement(command, run_next_hook);
             if tag == sys::CMDTAG_CHECKPOINT {
                 explicit_flush::wait_for_written_wal(Lsn::MAX);
             }
@@ -192,6 +193,8 @@ unsafe extern "C" fn observe_function(
     if event == sys::FHET_START {
         token_confinement::replace_superuser();
     }
+    // SAFETY: the argument is PostgreSQL's.
+    restore_confinement::observe_function(event, unsafe { sys::FmgrInfo::fn_oid.read_value(function) });
     if let Some(next_hook) = get_next_hooks().observe_function {
         // SAFETY: the arguments are PostgreSQL's.
         unsafe { next_hook(event, function, argument) }

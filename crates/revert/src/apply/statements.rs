@@ -37,14 +37,21 @@ fn classify_write(RowWrite { chain, new, .. }: &RowWrite) -> (Action, Oid) {
     }
 }
 
+fn find_assignable_column(table: &Table) -> Option<usize> {
+    table.columns.iter().position(|column| !column.is_generated && !column.is_identity)
+}
+
 fn list_written_columns(table: &Table, action: Action, writes: &[RowWrite]) -> Result<Vec<usize>> {
     let is_changed = |index: usize| {
         writes.iter().any(|write| {
             write.new.as_ref().is_some_and(|new| write.old.as_ref().is_none_or(|old| old[index] != new[index]))
         })
     };
-    let indexes: Vec<_> =
+    let mut indexes: Vec<_> =
         (0..table.columns.len()).filter(|&index| !table.columns[index].is_generated && is_changed(index)).collect();
+    if indexes.is_empty() && action != Action::Delete {
+        indexes.extend(find_assignable_column(table));
+    }
     match indexes
         .iter()
         .map(|&index| &table.columns[index])
@@ -130,7 +137,12 @@ pub async fn execute_writes(
     tables: &Tables,
     writes: &mut [RowWrite],
 ) -> SqlResult<Vec<WriteResult>> {
-    let get_group = |write: &RowWrite| (write.old != write.new).then(|| classify_write(write));
+    // Only a new version tells the reversal of one of several transactions that their sum is reverted, even if that is zero.
+    let needs_version = |RowWrite { chain, old, new, .. }: &RowWrite| {
+        old != new
+            || chain.has_several_commits() && find_assignable_column(&tables[&chain.last_location.table]).is_some()
+    };
+    let get_group = |write: &RowWrite| needs_version(write).then(|| classify_write(write));
     writes.sort_by_cached_key(get_group);
     let mut results = Vec::new();
     for group in writes.chunk_by_mut(|left, right| get_group(left) == get_group(right)) {

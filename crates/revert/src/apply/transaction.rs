@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use branchline_compute_shared::REVERTED_TABLES_SETTING;
+use branchline_compute_shared::{REVERSAL_MARKER_PREFIX, REVERTED_TABLES_SETTING};
 use branchline_postgres_format::Oid;
 use branchline_types::Error;
 use tokio_postgres::types::Type;
@@ -13,7 +13,6 @@ use super::{Outcome, Reverter, Target, Verdict};
 use crate::catalog::{KeyRole, Tables, load_tables};
 use crate::chains::{Chain, ChainIndex, ChainState};
 use crate::collections::collect_items;
-use crate::marker::MARKER_PREFIX;
 use crate::session::{Session, SqlError, SqlResult};
 
 const ROWS_PER_STATEMENT: usize = 5000;
@@ -226,7 +225,7 @@ impl Reverter<'_> {
         keys.spool_keys(&self.values.spool)?;
         if !reverted_rows.is_empty() {
             let marker = self.mistake.tracker.borrow().build_marker(reverted_rows.iter().copied());
-            let query = format!("SELECT FROM pg_logical_emit_message(true, '{MARKER_PREFIX}', $1)");
+            let query = format!("SELECT FROM pg_logical_emit_message(true, '{REVERSAL_MARKER_PREFIX}', $1)");
             session.client.query_typed(&query, &[(&marker.encode_content(), Type::TEXT)]).await?;
         }
         Ok((reverted_rows.len(), plan.stale_rows))

@@ -6,6 +6,7 @@
 #[cfg(test)]
 mod tests;
 
+use branchline_compute_shared::REVERSAL_MARKER_PREFIX;
 use branchline_postgres_format::{Event, Oid, Record, ResourceManager, Xid, widen_xid};
 use branchline_types::{Error, RelationId, Result};
 use foldhash::{HashMap, HashSet};
@@ -13,7 +14,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::collections::{LargeMap, LargeSet, LargeVec, PendingItems, collect_items};
 use crate::heap_records::{HeapChange, Tid, visit_heap_changes};
-use crate::marker::{MARKER_PREFIX, MarkedRow, Marker};
+use crate::marker::{MarkedRow, Marker};
 use crate::wal::{Commit, decode_completion};
 
 pub type ChainIndex = u32;
@@ -80,6 +81,10 @@ pub struct Chain {
 }
 
 impl Chain {
+    pub fn has_several_commits(&self) -> bool {
+        self.first_commit != self.last_commit
+    }
+
     /// It is false for a row that the mistake both inserted and deleted.
     pub fn has_net_change(&self) -> bool {
         self.before.is_some() || self.after.is_some()
@@ -160,12 +165,17 @@ impl ChainTracker {
         }
         if record.header.resource_manager == ResourceManager::LOGICAL_MESSAGE
             && let Event::LogicalMessage { is_transactional: true, prefix, content, .. } = record.decode_event()?
-            && prefix == MARKER_PREFIX.as_bytes()
+            && prefix == REVERSAL_MARKER_PREFIX.as_bytes()
             && let Some(marker) = Marker::decode_content(content)
         {
             self.add_marker(xid, marker);
         }
         visit_heap_changes(record, |file, change| self.add_change(xid, file, change))
+    }
+
+    /// Treats a row as deleted by the mistake's only transaction. It precedes all records.
+    pub fn add_truncated_row(&mut self, location: Location) -> Result<()> {
+        self.add_write(self.commit_xids[0] as Xid, Some(location), None)
     }
 
     pub fn build_marker(&self, rows: impl Iterator<Item = (ChainIndex, bool)>) -> Marker {

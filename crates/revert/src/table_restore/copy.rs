@@ -3,9 +3,11 @@
 use std::ops::Range;
 use std::pin::pin;
 
+use branchline_compute_shared::COPY_ROLE_SETTING;
 use bytes::Bytes;
 use futures::{SinkExt, TryStreamExt};
 use tokio_postgres::Statement;
+use tokio_postgres::types::Type;
 
 use super::plan::Table;
 use crate::session::{Session, SqlResult};
@@ -28,7 +30,7 @@ async fn prepare_copy(session: &Session, statement: &str) -> SqlResult<Statement
     Ok(statement)
 }
 
-/// Returns the number of rows.
+/// Returns the number of rows. Checks and generated columns run as the owner of `target_name`.
 pub async fn copy_range(
     source: &Session,
     target: &Session,
@@ -42,6 +44,10 @@ pub async fn copy_range(
         format!("SELECT {columns} FROM ONLY {original_name} WHERE ctid >= '({start},0)' AND ctid < '({end},0)'");
     let column_list = if columns.is_empty() { String::new() } else { format!("({columns})") };
     source.execute_statements("SET enable_seqscan = off").await?;
+    let set_role = format!(
+        "SELECT set_config('{COPY_ROLE_SETTING}', relowner::text, false) FROM pg_class WHERE oid = $1::regclass"
+    );
+    target.client.query_typed(&set_role, &[(&target_name, Type::TEXT)]).await?;
     let export = prepare_copy(source, &format!("COPY ({query}) TO STDOUT {options}")).await?;
     let import = prepare_copy(target, &format!("COPY {target_name} {column_list} FROM STDIN {options}")).await?;
     let mut rows = pin!(source.client.copy_out(&export).await?);

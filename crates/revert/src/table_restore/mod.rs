@@ -14,6 +14,7 @@ mod truncation;
 
 use std::cell::{Cell, RefCell};
 
+use branchline_compute_shared::COPY_ROLE_SETTING;
 use branchline_jobs::{JobContext, Snapshot};
 use branchline_postgres_format::Oid;
 use branchline_types::{Error, Lsn, Result};
@@ -29,7 +30,6 @@ use crate::session::{Session, SqlError, SqlResult};
 
 const DEFAULT_DATABASE: &str = "postgres";
 const DEFAULT_JOB_COUNT: usize = 4;
-const TARGET_SETTINGS: &str = "SET lock_timeout = 0; SET check_function_bodies = off";
 /// Waits for the session of an earlier attempt, which could still commit its marker.
 const LOCK_REQUEST: &str = "SELECT pg_advisory_lock(hashtextextended($1, 0))";
 
@@ -78,13 +78,14 @@ fn quote_identifier(name: &str) -> String {
     format!("\"{}\"", name.replace('"', "\"\""))
 }
 
-async fn open_snapshot_session(snapshot: &Snapshot<'_>, database: Oid) -> SqlResult<Session> {
-    Session::open(async |name| snapshot.open_session(name).await, database).await
+async fn configure_target(session: &Session) -> SqlResult<()> {
+    let settings = format!("SET lock_timeout = 0; SET check_function_bodies = off; SET {COPY_ROLE_SETTING} = 0");
+    session.execute_statements(&settings).await
 }
 
 async fn open_live_session(context: &JobContext, database: Oid) -> SqlResult<Session> {
     let session = Session::open(async |name| context.open_session(name).await, database).await?;
-    session.execute_statements(TARGET_SETTINGS).await?;
+    configure_target(&session).await?;
     Ok(session)
 }
 
@@ -96,7 +97,7 @@ pub async fn run_table_restore(context: &JobContext, task: TableRestoreTask) -> 
     let build_error =
         || Error::not_found(format!("the PostgreSQL database {database_name} did not exist at the target"));
     let database = row.ok_or_else(build_error)?.get(0);
-    let session = open_snapshot_session(&definitions, database).await?;
+    let session = Session::open_snapshot(&definitions, database).await?;
     let name = plan::parse_table_name(&session, &task.table, "public").await?;
     let root = plan::find_table(&session, &name).await?;
     let copy_name = match &task.copy_name {
@@ -190,7 +191,7 @@ impl Restorer<'_> {
         self.rehearse_restore(session).await?;
         run_transaction(session, "COMMIT", async || create_tables(session, plan).await).await?;
         let open_pair = async |_| {
-            tokio::try_join!(open_snapshot_session(self.rows, database), open_live_session(context, database))
+            tokio::try_join!(Session::open_snapshot(self.rows, database), open_live_session(context, database))
         };
         let workers = try_join_all((0..self.job_count).map(open_pair)).await?;
         let row_counts = self.copy_rows(&workers).await?;

@@ -20,6 +20,8 @@ use crate::session::{Session, SqlResult};
 pub struct Table {
     pub oid: Oid,
     pub original_name: String,
+    /// The table's own original name, unless it is a partition.
+    pub root_name: String,
     pub staged_name: String,
     pub final_name: String,
     pub staging_schema: String,

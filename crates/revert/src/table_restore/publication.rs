@@ -47,6 +47,8 @@ pub struct Marker {
     pub foreign_keys: Vec<u32>,
     /// The materialized views that were created without their rows, by their original OIDs.
     pub views: Vec<u32>,
+    /// The truncation is reverted row by row, so only the WAL tells which rows are back.
+    pub has_row_markers: bool,
 }
 
 impl Marker {

@@ -1,17 +1,19 @@
 //! `revert` of a transaction that only dropped tables, or only truncated them. The WAL has none of their rows.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeMap, HashMap, HashSet};
 
 use branchline_jobs::{JobContext, Snapshot};
 use branchline_postgres_format::Oid;
-use branchline_types::{Error, Result};
+use branchline_types::{Error, ErrorKind, Result};
 use tokio_postgres::types::Type;
 
 use super::archive::Entry;
 use super::plan::{Plan, Table, dump_schema, load_tables};
 use super::publication::Marker;
-use super::{DEFAULT_JOB_COUNT, Restorer, open_live_session, open_snapshot_session, truncation};
+use super::{DEFAULT_JOB_COUNT, Restorer, open_live_session, truncation};
+use crate::reversal::revert_each_row;
 use crate::session::{Session, SqlResult};
+use crate::wal::{Files, find_commits};
 use crate::{RevertReport, RevertTask, TableReversal};
 
 fn build_refusal(reason: &str) -> Error {
@@ -39,7 +41,6 @@ fn require_same_schema(expected: &[Entry], actual: &[Entry]) -> Result<()> {
 }
 
 struct Outcome {
-    names: Vec<String>,
     row_counts: Vec<u64>,
     /// `None` for a dry run.
     xid: Option<u64>,
@@ -48,20 +49,14 @@ struct Outcome {
 }
 
 pub async fn run_table_reversal(context: &JobContext, task: RevertTask) -> Result<RevertReport> {
-    let options = &task.options;
-    if task.transactions.xids.len() != 1
-        || options.merge
-        || options.skip_conflicts
-        || options.batched
-        || !options.skip_tables.is_empty()
-    {
-        return Err(build_refusal("its reversal takes one XID, and neither merges, skips nor makes batches"));
+    if task.transactions.xids.len() != 1 {
+        return Err(build_refusal("its reversal takes one XID"));
     }
-    let (commits, files) = crate::wal::find_commits(&context.host.log, &task.transactions).await?;
+    let (commits, Files { written: files, .. }) = find_commits(&context.host.log, &task.transactions).await?;
     let (commit, database) = (&commits[0], crate::mistake::find_database(&files)?);
     let [before, after] = [commit.record_start_lsn, commit.record_end_lsn].map(|lsn| context.open_snapshot(lsn));
     let (source, later) =
-        tokio::try_join!(open_snapshot_session(&before, database), open_snapshot_session(&after, database))?;
+        tokio::try_join!(Session::open_snapshot(&before, database), Session::open_snapshot(&after, database))?;
 
     let query = "SELECT pg_relation_filenode(oid)::text FROM pg_class
         WHERE oid < 16384 AND relkind IN ('r', 't') AND relname NOT LIKE 'pg_largeobject%' AND (NOT relisshared OR relname = 'pg_shdepend')";
@@ -78,39 +73,31 @@ pub async fn run_table_reversal(context: &JobContext, task: RevertTask) -> Resul
     let later_schema = dump_schema(context, &after, &later).await?;
     let request = format!("revert {} at {}", commit.xid, commit.record_end_lsn);
     let reverter = Reverter { context, task: &task, database, before: &before, source: &source, request };
-    let outcome = if truncated.is_empty() {
+    if truncated.is_empty() {
+        if !task.options.skip_tables.is_empty() {
+            return Err(build_refusal("the reversal of a drop cannot skip a table"));
+        }
         drop((later, after));
         let definitions = context.open_snapshot(commit.record_start_lsn);
-        let session = open_snapshot_session(&definitions, database).await?;
+        let session = Session::open_snapshot(&definitions, database).await?;
         let plan = Plan::build(context, definitions, session, &dropped, None).await?;
         require_same_schema(&plan.remaining_entries, &later_schema)?;
         if let Some(object) = plan.altered_objects.first() {
             return Err(build_refusal(&format!("the drop also changed {object}")));
         }
-        reverter.revert_drop(&plan).await?
+        Ok(reverter.build_report(&plan.tables, reverter.revert_drop(&plan).await?))
     } else {
         require_same_schema(&dump_schema(context, &before, &source).await?, &later_schema)?;
         let mut tables = load_tables(&source, &truncated, "", None).await?;
         tables.retain(|table| truncated.contains(&table.oid));
-        reverter.revert_truncation(&later, &tables).await?
-    };
-    let build_counts = |(name, row_count)| {
-        let (clean_rows, already_reverted_rows) = if outcome.was_reverted { (0, row_count) } else { (row_count, 0) };
-        TableReversal {
-            database: source.database_name.clone(),
-            name,
-            clean_rows,
-            already_reverted_rows,
-            ..Default::default()
+        // `CLUSTER` also gives a table a new file, and logs none of its rows.
+        for Table { final_name, .. } in &tables {
+            if later.query_json(&format!("SELECT EXISTS (TABLE ONLY {final_name})::text"), &[]).await?[0] {
+                return Err(build_refusal(&format!("the transaction also rewrote {final_name}")));
+            }
         }
-    };
-    let tables = outcome.names.into_iter().zip(outcome.row_counts).map(build_counts).collect();
-    Ok(RevertReport {
-        applied: options.apply,
-        tables,
-        xid: outcome.xid.filter(|_| options.apply),
-        warnings: outcome.warnings,
-    })
+        Ok(reverter.revert_truncation(&later, &tables).await?)
+    }
 }
 
 struct Reverter<'a> {
@@ -123,31 +110,27 @@ struct Reverter<'a> {
     request: String,
 }
 
-fn list_names(tables: &[Table]) -> Vec<String> {
-    tables.iter().map(|table| table.final_name.clone()).collect()
-}
-
 impl Reverter<'_> {
     async fn open_target(&self) -> SqlResult<(Session, Option<Snapshot<'_>>)> {
         if self.task.options.apply {
             return Ok((open_live_session(self.context, self.database).await?, None));
         }
         let snapshot = self.context.open_snapshot(self.task.head_lsn);
-        let session = open_snapshot_session(&snapshot, self.database).await?;
-        session.execute_statements(super::TARGET_SETTINGS).await?;
+        let session = Session::open_snapshot(&snapshot, self.database).await?;
+        super::configure_target(&session).await?;
         Ok((session, Some(snapshot)))
     }
 
     async fn revert_drop(&self, plan: &Plan) -> SqlResult<Outcome> {
         let job_count = self.task.options.job_count.unwrap_or(DEFAULT_JOB_COUNT);
         let restorer = Restorer { context: self.context, database: self.database, plan, rows: self.before, job_count };
-        let ((target, _snapshot), names) = (self.open_target().await?, list_names(&plan.tables));
-        let was_reverted = Marker::find(&target, &names[0], &self.request).await?.is_some();
+        let ((target, _snapshot), first_name) = (self.open_target().await?, &plan.tables[0].final_name);
+        let was_reverted = Marker::find(&target, first_name, &self.request).await?.is_some();
         if self.task.options.apply {
             let report = restorer.restore_tables(&self.request).await?;
             report.check_failures()?;
             let row_counts = report.tables.iter().map(|table| table.row_count).collect();
-            return Ok(Outcome { names, row_counts, xid: Some(report.xid), was_reverted, warnings: report.warnings });
+            return Ok(Outcome { row_counts, xid: Some(report.xid), was_reverted, warnings: report.warnings });
         }
         let warnings = if was_reverted { Vec::new() } else { restorer.rehearse_restore(&target).await?.warnings };
         let mut row_counts = Vec::new();
@@ -155,27 +138,72 @@ impl Reverter<'_> {
             let query = format!("SELECT count(*)::text FROM ONLY {}", table.original_name);
             row_counts.extend(self.source.query_json::<u64>(&query, &[]).await?);
         }
-        Ok(Outcome { names, row_counts, xid: None, was_reverted, warnings })
+        Ok(Outcome { row_counts, xid: None, was_reverted, warnings })
     }
 
-    /// `later` is a session in the state just after the truncation.
-    async fn revert_truncation(&self, later: &Session, tables: &[Table]) -> SqlResult<Outcome> {
-        let ((target, _snapshot), names) = (self.open_target().await?, list_names(tables));
+    /// `later` is a session in the state just after the truncation. One `COPY` is fastest, but cannot leave out a row.
+    async fn revert_truncation(&self, later: &Session, tables: &[Table]) -> SqlResult<RevertReport> {
+        let ((target, snapshot), first_name) = (self.open_target().await?, &tables[0].final_name);
+        let options = &self.task.options;
         target.client.query_typed(super::LOCK_REQUEST, &[(&self.request, Type::TEXT)]).await?;
-        let earlier_marker = Marker::find(&target, &names[0], &self.request).await?;
+        let earlier_marker = Marker::find(&target, first_name, &self.request).await?;
         let was_reverted = earlier_marker.is_some();
         let marker = match earlier_marker {
             Some(marker) => marker,
             None => {
                 self.context.report_progress("copying rows".into());
                 target.execute_statements("BEGIN").await?;
-                let row_counts = truncation::insert_truncated_rows(self.source, later, &target, tables).await?;
-                let marker = Marker { branchline_restore: self.request.clone(), row_counts, ..Marker::default() };
-                let marker = marker.save(&target, &names[0]).await?;
+                truncation::lock_unchanged_tables(later, &target, tables).await?;
+                let mut marker =
+                    Marker { branchline_restore: self.request.clone(), has_row_markers: true, ..Marker::default() };
+                if !options.batched && options.skip_tables.is_empty() {
+                    target.execute_statements("SAVEPOINT copy").await?;
+                    match truncation::insert_truncated_rows(self.source, later, &target, tables)
+                        .await
+                        .map_err(Error::from)
+                    {
+                        Ok(row_counts) => marker = Marker { row_counts, has_row_markers: false, ..marker },
+                        Err(error) if error.kind == ErrorKind::Refused => {
+                            target.execute_statements("ROLLBACK TO copy").await?
+                        }
+                        Err(error) => return Err(error.into()),
+                    }
+                }
+                let marker = marker.save(&target, first_name).await?;
                 target.execute_statements("COMMIT").await?;
                 marker
             }
         };
-        Ok(Outcome { names, row_counts: marker.row_counts, xid: Some(marker.xid), was_reverted, warnings: Vec::new() })
+        if !marker.has_row_markers {
+            let Marker { row_counts, xid, warnings, .. } = marker;
+            return Ok(self.build_report(tables, Outcome { row_counts, xid: Some(xid), was_reverted, warnings }));
+        }
+        drop(snapshot);
+        let oids = Vec::from_iter(tables.iter().map(|table| table.oid));
+        let report = Box::pin(revert_each_row(self.context, self.task, &oids)).await?;
+        if report.applied {
+            let advance_sequences = async {
+                target.execute_statements("BEGIN").await?;
+                truncation::advance_restarted_sequences(self.source, later, &target).await?;
+                target.execute_statements("COMMIT").await
+            };
+            advance_sequences.await.map_err(|error| Error::from(error).report_change("reverted the rows"))?;
+        }
+        Ok(report)
+    }
+
+    fn build_report(&self, tables: &[Table], outcome: Outcome) -> RevertReport {
+        let mut counts_by_root = BTreeMap::new();
+        for (Table { root_name, .. }, row_count) in tables.iter().zip(outcome.row_counts) {
+            let counts = counts_by_root.entry(root_name).or_insert_with(|| TableReversal {
+                database: self.source.database_name.clone(),
+                name: root_name.clone(),
+                ..Default::default()
+            });
+            *if outcome.was_reverted { &mut counts.already_reverted_rows } else { &mut counts.clean_rows } += row_count;
+        }
+        let tables = counts_by_root.into_values().collect();
+        let applied = self.task.options.apply;
+        RevertReport { applied, tables, xid: outcome.xid.filter(|_| applied), warnings: outcome.warnings }
     }
 }

@@ -3,6 +3,7 @@ WITH RECURSIVE members (oid) AS (SELECT unnest($1) UNION SELECT inhrelid FROM pg
 SELECT json_build_object(
     'oid', c.oid::int8,
     'original_name', c.oid::regclass,
+    'root_name', coalesce(pg_partition_root(c.oid), c.oid::regclass),
     'staged_name', format('%I.%I', staging_schema, new_name),
     'final_name', format('%I.%I', final_schema, new_name),
     'staging_schema', staging_schema,

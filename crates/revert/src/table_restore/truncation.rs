@@ -7,7 +7,7 @@ use tokio_postgres::types::Type;
 
 use super::copy::copy_range;
 use super::plan::Table;
-use crate::session::{Session, SqlError, SqlResult};
+use crate::session::{Session, SqlResult};
 
 const NEXT_STEP: &str = "`branchline table restore --as` restores the earlier rows as another table";
 
@@ -30,7 +30,7 @@ const ADVANCE_SEQUENCE: &str = "SELECT setval(seqrelid, $2) FROM pg_sequence
     WHERE seqrelid = $1 AND ((pg_sequence_last_value($1) > $2) = (seqincrement > 0)) IS NOT TRUE";
 
 /// `RESTART IDENTITY` gives a sequence a new file. It would issue the restored rows' values again.
-async fn advance_restarted_sequences(before: &Session, after: &Session, target: &Session) -> SqlResult<()> {
+pub async fn advance_restarted_sequences(before: &Session, after: &Session, target: &Session) -> SqlResult<()> {
     let list_sequences =
         async |session: &Session| session.query_json::<(Oid, u32, Option<i64>)>(LIST_SEQUENCES, &[]).await;
     let later_sequences = list_sequences(after).await?;
@@ -44,13 +44,8 @@ async fn advance_restarted_sequences(before: &Session, after: &Session, target: 
     Ok(())
 }
 
-/// `target` has an open transaction. Returns each table's number of rows.
-pub async fn insert_truncated_rows(
-    before: &Session,
-    after: &Session,
-    target: &Session,
-    tables: &[Table],
-) -> SqlResult<Vec<u64>> {
+/// `target` has an open transaction.
+pub async fn lock_unchanged_tables(after: &Session, target: &Session, tables: &[Table]) -> SqlResult<()> {
     let oids = Vec::from_iter(tables.iter().map(|table| table.oid));
     let list_layouts =
         async |session: &Session| session.query_json::<Value>(LIST_LAYOUTS, &[(&oids, Type::OID_ARRAY)]).await;
@@ -65,23 +60,27 @@ pub async fn insert_truncated_rows(
     for table in tables {
         target.execute_statements(&format!("LOCK ONLY {} IN ROW EXCLUSIVE MODE", table.final_name)).await?;
     }
-    require_same_layouts().await?;
+    require_same_layouts().await
+}
+
+/// `target` has locked the tables. Returns each table's number of rows.
+pub async fn insert_truncated_rows(
+    before: &Session,
+    after: &Session,
+    target: &Session,
+    tables: &[Table],
+) -> SqlResult<Vec<u64>> {
+    let oids = Vec::from_iter(tables.iter().map(|table| table.oid));
     let switches: Vec<(String, String)> = target.query_json(LIST_TRIGGER_SWITCHES, &[(&oids, Type::OID_ARRAY)]).await?;
     let (disabling, enabling): (Vec<_>, Vec<_>) = switches.into_iter().unzip();
     target.execute_statements(&disabling.join(";")).await?;
-    let insertion = async {
-        let mut row_counts = vec![0; tables.len()];
-        for index in sort_by_references(target, &oids).await? {
-            let table = &tables[index];
-            target.execute_statements("SET session_replication_role = origin; SET CONSTRAINTS ALL DEFERRED").await?;
-            row_counts[index] = copy_range(before, target, table, &table.final_name, 0..table.block_count).await?;
-        }
-        target.execute_statements("SET CONSTRAINTS ALL IMMEDIATE").await.map(|()| row_counts)
-    };
-    let row_counts = insertion.await.map_err(|error| match error {
-        SqlError::Violation(message) => SqlError::Violation(format!("nothing was changed: {message}; {NEXT_STEP}")),
-        error => error,
-    })?;
+    let mut row_counts = vec![0; tables.len()];
+    for index in sort_by_references(target, &oids).await? {
+        let table = &tables[index];
+        target.execute_statements("SET session_replication_role = origin; SET CONSTRAINTS ALL DEFERRED").await?;
+        row_counts[index] = copy_range(before, target, table, &table.final_name, 0..table.block_count).await?;
+    }
+    target.execute_statements("SET CONSTRAINTS ALL IMMEDIATE").await?;
     target.execute_statements(&enabling.join(";")).await?;
     advance_restarted_sequences(before, after, target).await?;
     Ok(row_counts)
