@@ -59,8 +59,17 @@ record, a locked database its last list, `--force` the last list of every databa
 |Start every stopped branch|10,000 starts for each ordinary patch|
 |Presume that they use all that the old server provides|Chosen. It needs no second comparison, and an ordinary patch passes. Stopped branches start only if the new installation lacks something|
 
-The presumption does not cover a library that is named by an absolute path.
+A presumption cannot enumerate the libraries that are named by an absolute path, so the recorded ones are added. One that no record has
+is missed, and its functions fail with 58P01. Refusing every change of the host instead would block a drain beside any prepared transaction.
 
 A restore to before a completed change of ICU found 1,568 of 3,000 keys. Reading the catalogs at every restore would put a login to each
 database on its path. So `CollationChangeRecord` marks a database for good when a swap accepts a change, or when a server lists a
 mismatch, a new version or the end of a collation's use. Only such a database's restores wait for the listing.
+
+Two more paths from ICU 75 to 78 exited with 0, and a primary key then missed 286 of 3,813 rows:
+
+- `branch create --at` and `endpoint set`. Every move of an endpoint now makes the restore's check. `--force` skips it, because a branch
+  that `writes` has left is read-only, and cannot be reindexed first. An unreadable database also passed that check, and is now refused.
+- `swap --all --postgres` between a `delete` and its `undelete`. Deleted branches are now checked by their records. Leaving them on the old
+  installation would break restores from a deleted branch of `writes` once that directory is gone. A presumption would demand
+  `--accept-collation-change` for any deleted branch, and that flag also covers the live ones.

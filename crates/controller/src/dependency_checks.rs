@@ -10,7 +10,7 @@ use branchline_metadata::records::{BranchRecord, CollationChangeRecord, ComputeR
 use branchline_rpc::calls::dependencies::{
     DEPENDENCY_CALL_TIMEOUT, ListRequirements, PresumeRequirements, ProbeDependencies,
 };
-use branchline_types::dependencies::{HostVersions, Requirement, check_host, list_dependencies};
+use branchline_types::dependencies::{Dependency, HostVersions, Requirement, check_host, list_dependencies};
 use branchline_types::{BranchId, Error, ErrorKind, NodeName, Result, ResultExt};
 use futures::future::join_all;
 
@@ -27,7 +27,21 @@ async fn list_requirements(controller: &Controller, branch: BranchId) -> Option<
     let compute = controller.computes.get_record(&branch)?;
     let node = Some(&compute.get_primary().node).filter(|node| controller.is_reachable(node))?;
     let result = controller.call_node(node, &ListRequirements { branch }, DEPENDENCY_CALL_TIMEOUT).await;
-    result.inspect_err(|error| tracing::warn!(%branch, %error, "the libraries and collations in use are unknown")).ok()
+    let mut requirements = result
+        .inspect_err(|error| tracing::warn!(%branch, %error, "the libraries and collations in use are unknown"))
+        .ok()?;
+    // A presumption cannot enumerate the libraries outside `dynamic_library_path`.
+    if requirements.iter().any(|requirement| requirement.presumption_reason.is_some())
+        && let Some(record) = controller.branches.get_record(&branch)
+    {
+        let mut recorded = get_recorded_requirements(controller, &record);
+        recorded.retain(|old| {
+            matches!(old.dependency, Dependency::Library { .. })
+                && requirements.iter().all(|listed| listed.dependency != old.dependency)
+        });
+        requirements.extend(recorded);
+    }
+    Some(requirements)
 }
 
 /// Reads the catalogs of a branch. A stopped one gets a server for that time.
@@ -64,17 +78,35 @@ async fn presume_requirements(controller: &Controller, directory: Option<&Path>)
     Ok(lists.concat())
 }
 
-/// Describes the collations of a restored branch whose version has changed since its fork point.
-pub async fn list_collation_changes(controller: &Controller, branch: BranchId) -> Result<Vec<String>> {
+/// Returns `Refused` if a collation's version has changed since the fork point of `branch`, whose indexes then miss rows.
+pub async fn check_collations(controller: &Controller, branch: BranchId) -> Result<()> {
     // The logins would delay every restore.
     if controller.metadata.get_record::<CollationChangeRecord>(&branch.get_database()).await?.is_none() {
-        return Ok(Vec::new());
+        return Ok(());
     }
     computes::wait_for_compute(controller, branch).await?;
     let requirements =
         computes::call_started_server(controller, branch, &ListRequirements { branch }, DEPENDENCY_CALL_TIMEOUT)
             .await?;
-    Ok(requirements.iter().filter_map(Requirement::describe_collation_change).collect())
+    if let Some(reason) = requirements
+        .iter()
+        .filter(|entry| !entry.database.is_empty())
+        .find_map(|entry| entry.presumption_reason.as_ref())
+    {
+        return Err(Error::refused(format!(
+            "the branch's indexes may have an earlier collation version, and {reason}; run `branchline endpoint set` once it is \
+             readable, or give that command --force"
+        )));
+    }
+    let changes: Vec<_> = requirements.iter().filter_map(Requirement::describe_collation_change).collect();
+    if changes.is_empty() {
+        return Ok(());
+    }
+    Err(Error::refused(format!(
+        "the branch's server {}; REINDEX those and refresh the collations' versions on the branch, and then run `branchline \
+         endpoint set`, or give that command --force",
+        changes.join(", ")
+    )))
 }
 
 pub async fn probe_host(
@@ -178,6 +210,22 @@ impl Destinations<'_> {
                     self.check_branch(controller, branch, &requirements, &mut accepted).await?;
                 }
             }
+        }
+        Ok(())
+    }
+
+    /// A deleted branch can return, but cannot start a server now, so its record stands in for its catalogs. Only a collation
+    /// counts: it changes results silently, and nobody can remove a deleted branch's use of a library.
+    pub async fn check_deleted_branches(&self, controller: &Controller, branches: Vec<&BranchRecord>) -> Result<()> {
+        if self.accepts_collation_change {
+            return Ok(());
+        }
+        let mut accepted = Vec::new();
+        for branch in branches {
+            let mut requirements = get_recorded_requirements(controller, branch);
+            requirements.retain(|requirement| requirement.catalog_version.is_some());
+            let result = self.check_branch(controller, branch, &requirements, &mut accepted).await;
+            result.add_context(|| "deleted, but still restorable")?;
         }
         Ok(())
     }

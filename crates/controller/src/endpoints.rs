@@ -33,7 +33,7 @@ use crate::preconditions::{Preconditions, retry_while_fenced};
 use crate::records::ReplacedLoginsRecord;
 use crate::request::RequestId;
 use crate::route_fence::{AGENT_TIMEOUT, MAX_COMMIT_TIMEOUT, fence_previous_branches, wait_for_transfer_steps};
-use crate::{computes, history, names, scheduled_jobs, writes_history};
+use crate::{computes, dependency_checks, history, names, scheduled_jobs, writes_history};
 
 const GATEWAY_TIMEOUT: Duration = Duration::from_secs(1);
 /// Reads stay on the previous branch for at most this long while gateways open backends on the next one.
@@ -221,6 +221,10 @@ async fn build_route_change(
     let branch = names::find_branch(controller, database, &options.branch).await?;
     crate::tokens::check_unowned(database, &branch)?;
     let server = computes::ensure_production_server(controller, branch.id).await?;
+    // A restore has made this check while its server warmed.
+    if current.branch != branch.id && login_policy != LoginPolicy::Prepared && !options.force {
+        dependency_checks::check_collations(controller, branch.id).await?;
+    }
     // Only the write fence stops the jobs of a server that has not heard from etcd since the endpoint left it.
     if current.read_only_branches.contains(&branch.id) {
         scheduled_jobs::update_server(controller, branch.id).await?;

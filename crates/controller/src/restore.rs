@@ -119,7 +119,7 @@ async fn route_to_branch(
         roll_back_excluded_transaction(controller, branch, options.target),
         wait_for_warming(controller, branch, get_warming_wait(options)),
         prepare_logins,
-        check_collations(controller, branch),
+        dependency_checks::check_collations(controller, branch),
         controller.metadata.get_required::<BranchRecord>(&branch)
     );
     start_result.and(rollback_result).and(login_result).and(collation_result)?;
@@ -157,18 +157,6 @@ async fn route_to_branch(
         }
     }
     Ok(left_behind)
-}
-
-/// An index of another collation version misses rows, so no endpoint may move to it unasked.
-async fn check_collations(controller: &Controller, branch: BranchId) -> Result<()> {
-    let changes = dependency_checks::list_collation_changes(controller, branch).await?;
-    if changes.is_empty() {
-        return Ok(());
-    }
-    Err(Error::refused(format!(
-        "its server {}; REINDEX those on the branch, and then move the endpoints with `branchline endpoint set`",
-        changes.join(", ")
-    )))
 }
 
 /// Returns the transaction that creates a branch and assigns its server.
@@ -244,7 +232,7 @@ pub async fn recover_log(
         Ok((Transaction::new().put_record(&event), Some(RecoveredEnd { lsn: end.lsn, time: end.commit_time })))
     };
     let end = request.commit_once(controller, "recover", force_recovery).await?;
-    let assignment = computes::assign_compute(controller, branch, Priority::Production);
+    let assignment = computes::assign_compute(controller, branch, Priority::TestBranch);
     assignment.await.map_err(|error| error.report_change("recovered the log"))?;
     computes::wait_for_compute(controller, branch).await?;
     Ok((end, crate::subscriptions::disable_after_recovery(controller, branch).await?))

@@ -42,7 +42,8 @@ pub struct TransferArguments {
     #[arg(long)]
     pub restore_logins: bool,
     /// Move writes even if that strands prepared transactions, its logins and sequences cannot be carried over, or the
-    /// new server lacks a setting. Take roles with an ambiguous name for different roles
+    /// new server lacks a setting. Take roles with an ambiguous name for different roles. With `endpoint set`, accept
+    /// indexes of another collation version
     #[arg(long)]
     pub force: bool,
 }

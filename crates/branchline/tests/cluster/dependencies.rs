@@ -6,13 +6,14 @@ use std::path::Path;
 use std::process::Command;
 
 use branchline_local_cluster::Role;
-use branchline_metadata::records::HostVersionsRecord;
+use branchline_metadata::records::{HostVersionsRecord, RequirementsRecord};
 use branchline_runtime::{create_postgres_temp_directory, install_postgres, run_command};
 use tempfile::TempDir;
 
 use crate::harness::*;
 
 const OTHER_HOST: &str = "compute-agent-1";
+const LOCK_DATABASE: &str = "BEGIN; ALTER DATABASE seed RENAME TO locked; PREPARE TRANSACTION 'rename'";
 const CREATE_LABELS: &str = r#"CREATE TABLE labels (name text COLLATE "en-x-icu" PRIMARY KEY)"#;
 
 /// The pinned programs contain their prefix, in C strings whose padding has room for a longer one.
@@ -53,6 +54,12 @@ fn create_other_installation() -> TempDir {
     run_program(&["rm", "lib/liboriginal.so"]);
     symlink(format!("{prefix}/lib/libicui18n.so.78"), directory.path().join("lib/liboriginal.so")).unwrap();
     directory
+}
+
+async fn wait_for_requirements_record(cluster: &TestCluster) {
+    let metadata = cluster.open_metadata();
+    let is_recorded = async || !metadata.list_records::<RequirementsRecord>(&()).await.unwrap().is_empty();
+    wait_until("the requirements are recorded", is_recorded).await;
 }
 
 /// Creates the database `shop`, and then starts `OTHER_HOST` with `installation` as its default.
@@ -170,12 +177,34 @@ async fn restore_to_before_collation_change_moves_no_endpoint() {
     let old_target = get_target().await;
     let flag = format!("--postgres={}", installation.path().display());
     cluster.run_json(&["swap", "shop", &flag, "--accept-collation-change"]).await;
-    cluster.run_sql("shop", r#"REINDEX TABLE labels; ALTER COLLATION "en-x-icu" REFRESH VERSION"#).await;
+    let rebuild_labels = r#"REINDEX TABLE labels; ALTER COLLATION "en-x-icu" REFRESH VERSION"#;
+    cluster.run_sql("shop", rebuild_labels).await;
 
     let message = cluster.expect_failure(1, &["restore", "shop", &old_target, "--name=old", "--route=reads"]).await;
     assert!(message.contains("public.labels_pkey"), "{message}");
+    let move_writes = ["endpoint", "set", "shop", "writes", "--branch=old"];
+    let message = cluster.expect_failure(3, &move_writes).await;
+    assert!(message.contains("public.labels_pkey"), "{message}");
     assert_eq!(cluster.run_json(&["branch", "show", "shop/old"]).await["endpoints"], serde_json::json!([]));
     cluster.run_json(&["restore", "shop", &get_target().await, "--route=reads"]).await;
+    cluster.run_sql("shop/old", rebuild_labels).await;
+    cluster.run_sql("shop/old", &format!("CREATE DATABASE seed; {LOCK_DATABASE}")).await;
+    assert!(cluster.expect_failure(3, &move_writes).await.contains("seed is unreadable"));
+    cluster.run_sql("shop/old", "ROLLBACK PREPARED 'rename'").await;
+    cluster.run_json(&move_writes).await;
+}
+
+#[tokio::test]
+async fn collation_of_deleted_database_changes_only_on_request() {
+    let (cluster, installation) = (TestCluster::start().await, create_other_installation());
+    cluster.create_database("shop", &[]).await;
+    cluster.run_sql("shop", CREATE_LABELS).await;
+    wait_for_requirements_record(&cluster).await;
+    cluster.run_json(&["database", "delete", "shop"]).await;
+    let flag = format!("--postgres={}", installation.path().display());
+    let message = cluster.expect_failure(3, &["swap", "--all", &flag]).await;
+    assert!(message.contains("public.labels_pkey"), "{message}");
+    cluster.run_json(&["swap", "--all", &flag, "--accept-collation-change"]).await;
 }
 
 #[tokio::test]
@@ -186,12 +215,25 @@ async fn unread_catalogs_are_presumed_to_use_every_library() {
     cluster.run_json(&["branch", "create", "shop/stopped"]).await;
     expect_refusal(&cluster, &["swap", "shop/stopped", &flag], &["citext", "no server"]).await;
 
-    let script = "CREATE DATABASE seed; BEGIN; ALTER DATABASE seed RENAME TO locked; PREPARE TRANSACTION 'rename'";
-    cluster.run_sql("shop", script).await;
+    cluster.run_sql("shop", &format!("CREATE DATABASE seed; {LOCK_DATABASE}")).await;
     expect_refusal(&cluster, &["swap", "shop", &flag, "--force"], &["citext", "ICU", "seed is unreadable"]).await;
     cluster.run_sql("shop", "ROLLBACK PREPARED 'rename'").await;
     // It reads the catalogs of the stopped branch, which use neither.
     cluster.run_json(&["swap", "--all", &flag]).await;
+}
+
+#[tokio::test]
+async fn unread_catalogs_keep_their_recorded_library_with_an_absolute_path() {
+    let (cluster, directory) = (TestCluster::start().await, create_postgres_temp_directory().unwrap());
+    let path = directory.path().join("private.so");
+    fs::copy(install_postgres().unwrap().get_prefix().join("lib/citext.so"), &path).unwrap();
+    cluster.create_database("shop", &[]).await;
+    let function = format!("CREATE FUNCTION citext_hash(text) RETURNS int LANGUAGE c AS '{}'", path.display());
+    cluster.run_sql("shop", &format!("CREATE DATABASE seed;\n\\c seed\n{function}")).await;
+    wait_for_requirements_record(&cluster).await;
+    cluster.run_sql("shop", LOCK_DATABASE).await;
+    fs::remove_file(path).unwrap();
+    expect_refusal(&cluster, &["swap", "shop"], &["private.so"]).await;
 }
 
 #[tokio::test]

@@ -75,7 +75,7 @@ async fn wait_until_unlocked(session: &Client, database: &CatalogText) -> Result
 }
 
 /// It also reads the databases that allow no connections. If one is unreadable, or `may_have_prepared_ddl` and a transaction
-/// is prepared, the list includes presumed requirements.
+/// is prepared, the list includes presumed requirements. Their `database` is an unreadable one, or else empty.
 pub async fn list_requirements(admin: &AdminSessions, may_have_prepared_ddl: bool) -> Result<Vec<Requirement>> {
     let session = &limit_duration(FIRST_LOGIN_TIMEOUT, admin.open_session()).await?;
     let mut requirements = Vec::new();
@@ -95,17 +95,21 @@ pub async fn list_requirements(admin: &AdminSessions, may_have_prepared_ddl: boo
             ]
             .concat())
         };
-        limit_duration(DATABASE_TIMEOUT, listing).await.add_context(|| format!("database {database} is unreadable"))
+        let result = limit_duration(DATABASE_TIMEOUT, listing).await;
+        (result.add_context(|| format!("database {database} is unreadable")), database)
     };
+    let mut unreadable_database = String::new();
     let mut listings = stream::iter(databases).map(list_database).buffered(MAX_CONCURRENT_DATABASES);
-    while let Some(listing) = listings.next().await {
+    while let Some((listing, database)) = listings.next().await {
         match listing {
             Ok(listed) => requirements.extend(listed),
-            Err(error) => presumption_reason = Some(error.message),
+            Err(error) => (presumption_reason, unreadable_database) = (Some(error.message), database.to_string()),
         }
     }
     if let Some(reason) = presumption_reason {
-        requirements.extend(limit_duration(DATABASE_TIMEOUT, presume_requirements(session, &reason)).await?);
+        let presumed = limit_duration(DATABASE_TIMEOUT, presume_requirements(session, &reason)).await?;
+        requirements
+            .extend(presumed.into_iter().map(|entry| Requirement { database: unreadable_database.clone(), ..entry }));
     }
     Ok(requirements)
 }

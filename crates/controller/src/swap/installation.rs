@@ -27,31 +27,40 @@ fn is_outdated(controller: &Controller, installation: &Installation, branch: &Br
         && branch.postgres_directory.as_ref() != Some(&installation.postgres_directory)
 }
 
-/// Returns `Refused` if a branch, running or stopped, would lose a library or change a collation on every host.
-pub async fn check_default_installation(controller: &Controller, installation: &Installation) -> Result<()> {
-    let directory = Some(installation.postgres_directory.as_path());
-    let is_affected = |branch: &BranchRecord| {
-        let database = controller.databases.get_record(&branch.id.get_database());
-        let is_live = branch.deleted_at.is_none() && database.is_some_and(|database| database.deleted_at.is_none());
-        is_live && is_outdated(controller, installation, branch)
-    };
-    let branches = controller.branches.list_records(&());
-    let branches: Vec<_> = branches.iter().filter(|branch| is_affected(branch)).map(|branch| branch.id).collect();
-    let accepts_collation_change = installation.accept_collation_change;
-    let destinations =
-        Destinations { hosts: &list_agents(controller), postgres_directory: directory, accepts_collation_change };
-    destinations.check_branches(controller, &branches).await
-}
-
-/// A stopped branch can start on any compute agent, so each of them must accept `directory`.
-pub async fn set_default_installation(controller: &Controller, installation: &Installation) -> Result<()> {
-    let directory = &installation.postgres_directory;
-    let request = CheckInstallation { directory: directory.to_owned() };
+/// A stopped branch can start on any compute agent, so each of them must accept the installation.
+async fn check_agents(controller: &Controller, installation: &Installation) -> Result<()> {
+    let request = CheckInstallation { directory: installation.postgres_directory.clone() };
     let nodes = controller.nodes.list_records(&());
     let checks = nodes.iter().filter(|node| node.is_eligible_for(NodeRole::ComputeAgent)).map(|node| async {
         controller.call_node(&node.name, &request, PREPARATION_TIMEOUT).await.add_context(|| &node.name)
     });
-    try_join_all(checks).await?;
+    try_join_all(checks).await.map(drop)
+}
+
+/// Returns `Refused` if a branch, running or stopped, would lose a library or change a collation on every host.
+pub async fn check_default_installation(controller: &Controller, installation: &Installation) -> Result<()> {
+    let directory = Some(installation.postgres_directory.as_path());
+    let is_live = |branch: &BranchRecord| {
+        let database = controller.databases.get_record(&branch.id.get_database());
+        branch.deleted_at.is_none() && database.is_some_and(|database| database.deleted_at.is_none())
+    };
+    let branches = controller.branches.list_records(&());
+    let outdated_branches = branches.iter().filter(|branch| is_outdated(controller, installation, branch));
+    let (live_branches, deleted_branches): (Vec<_>, Vec<_>) = outdated_branches.partition(|branch| is_live(branch));
+    let live_ids: Vec<_> = live_branches.iter().map(|branch| branch.id).collect();
+    let accepts_collation_change = installation.accept_collation_change;
+    let destinations =
+        Destinations { hosts: &list_agents(controller), postgres_directory: directory, accepts_collation_change };
+    destinations.check_branches(controller, &live_ids).await?;
+    destinations
+        .check_deleted_branches(controller, deleted_branches.iter().map(|branch| &branch.value).collect())
+        .await?;
+    check_agents(controller, installation).await
+}
+
+/// Call it after `check_default_installation`.
+pub async fn set_default_installation(controller: &Controller, installation: &Installation) -> Result<()> {
+    let directory = &installation.postgres_directory;
     let metadata = &controller.metadata;
     if installation.databases.is_none() {
         metadata.put_record(&InstallationRecord { postgres_directory: directory.to_owned() }).await?;
