@@ -39,6 +39,10 @@ would read its report.
 
 A refusal at first counted as a failure of the target host, which kept all servers away from it for a minute.
 
+The first version had three more faults. It used the last readiness check's list of direct connections, and so ended one that had opened
+since; it now lists them in the pause. It applied a pending `max_connections` at a time that nobody had chosen. And it made `swap` exit
+with 3 for up to 30 s. That command now waits, because joining would let the rebalancing's timeout abandon it.
+
 ## Pools
 
 Production does not fall back to the test pool when its own hosts are lost. Test hosts run the code of limited tokens, and an operator who

@@ -1,5 +1,7 @@
 """Pools, failure domains and rebalancing of compute hosts."""
 
+import time
+
 from reproductions.compute.overload import Tenants
 from reproductions.harness import (
     FIRST_PROXY_PORT,
@@ -10,6 +12,8 @@ from reproductions.harness import (
     require_condition,
     run_query,
     run_statement,
+    start_thread,
+    try_statement,
     wait_until,
 )
 from reproductions.support.databases import FAST_STORAGE_FLAGS, wait_for_standby
@@ -32,6 +36,9 @@ def check_servers_run_only_in_their_pool(context):
     for name in ("shop/first", "shop/second"):
         cluster.require_command("branch", "create", name)
         run_query(cluster.get_uri(name), "SELECT")
+    for name, command in (("shop/swapped", ["swap"]), ("shop/recovered", ["branch", "recover", "--accept-data-loss"])):
+        cluster.require_command("branch", "create", name)
+        assert_equal(f"host of {name}", cluster.require_command(*command, name)["compute"]["node"], "added")
     hosts = [cluster.wait_for_compute(f"shop/{name}")["node"] for name in ("main", "first", "second")]
     assert_equal("hosts", hosts, ["compute-agent-1", "added", "added"])
     for command in (("swap", "shop/main", "--to", "added"), ("node", "drain", "compute-agent-1")):
@@ -86,3 +93,78 @@ def check_added_host_gets_servers_without_ending_a_connection(context):
         assert_equal("release of the lock", run_statement(connection, "SELECT pg_advisory_unlock(1)"), [(True,)])
     tenants.initial_pids = tenants.list_server_pids()
     tenants.assert_no_disruption()
+
+
+def start_three_databases(context):
+    cluster = context.start_cluster(*ONE_HOST_FLAGS, settings={"controller.rebalance_delay_seconds": 0})
+    return cluster, {name: cluster.create_database(name, cache_size="8MB") for name in ("first", "second", "third")}
+
+
+def wait_for_rebalanced_database(cluster):
+    def list_moved_databases():
+        return [event["database"] for event in cluster.require_command("events") if "uneven" in event["cause"]]
+
+    names = wait_until(list_moved_databases, 120, 0.5)
+    assert_true(names, "no server moved to the added host in 120 s")
+    return names[0]
+
+
+def block_rebalancing(context):
+    """Return the cluster, the database whose rebalancing swap waits, and each database's open write transaction."""
+    cluster, uris = start_three_databases(context)
+    blockers = {name: context.open_connection(uri) for name, uri in uris.items()}
+    for blocker in blockers.values():
+        run_statement(blocker, "BEGIN; CREATE TABLE orders ()")
+    add_agent(context, cluster)
+
+    def list_swapping_databases():
+        servers = cluster.require_command("server", "list")
+        return [server["database"] for server in servers if server["role"] == "replacement" and server["pid"]]
+
+    names = wait_until(list_swapping_databases, 100, 0.3)
+    require_condition(names, "no rebalancing swap began in 100 s")
+    return cluster, names[0], blockers
+
+
+@define_case(timeout_seconds=180)
+def check_rebalancing_applies_no_pending_setting(context):
+    """Trigger: two of three databases have a setting that needs a restart. Control: none has."""
+    cluster, uris = start_three_databases(context)
+    # A promoted server has no pending setting of its own.
+    cluster.require_command("swap", "third")
+    if context.should_inject_fault:
+        cluster.require_command("database", "update", "first", "--set=max_connections=33")
+        run_query(uris["second"], "ALTER SYSTEM SET max_connections = 33")
+    add_agent(context, cluster)
+    name = wait_for_rebalanced_database(cluster)
+    assert_equal(f"max_connections of {name}", run_query(uris[name], "SHOW max_connections"), [("400",)])
+
+
+@define_case(timeout_seconds=240)
+def check_rebalancing_keeps_direct_connection_that_opens_during_drain(context):
+    """Trigger: the connection opens just before the last blocker commits. Control: none opens."""
+    cluster, name, blockers = block_rebalancing(context)
+    direct_uris = [cluster.get_compute(name)["direct_uri"]] if context.should_inject_fault else []
+    # Lets the drain begin. A later start only makes the case easier to pass.
+    time.sleep(3)
+    connections = [context.open_connection(uri) for uri in direct_uris]
+    for connection in connections:
+        run_statement(connection, "BEGIN; CREATE TABLE items ()")
+    for blocker in blockers.values():
+        run_statement(blocker, "COMMIT")
+    wait_for_rebalanced_database(cluster)
+    for connection in connections:
+        assert_equal("result of the direct connection's commit", try_statement(connection, "COMMIT"), "COMMIT")
+
+
+@define_case(timeout_seconds=240)
+def check_requested_swap_waits_for_rebalancing(context):
+    """Trigger: `swap` begins during a rebalancing swap of its branch. Control: it begins afterwards."""
+    cluster, name, blockers = block_rebalancing(context)
+    if not context.should_inject_fault:
+        run_statement(blockers[name], "COMMIT")
+        wait_for_rebalanced_database(cluster)
+    swap = start_thread(cluster.run_command, "swap", name)
+    wait_until(swap.done, 2)
+    run_statement(blockers[name], "COMMIT")
+    assert_equal(f"exit code of {swap.result()}", swap.result().exit_code, 0)

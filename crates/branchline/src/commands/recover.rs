@@ -28,8 +28,11 @@ pub struct RecoverArguments {
 fn describe_recovery(branch: &Branch) -> String {
     let name = format!("{}/{}", branch.database, branch.name);
     let outcome = match branch.recovered_end {
-        Some(end) => format!("The data of {name} ends at {}, LSN {}. Any later commit is lost.", end.time, end.lsn),
-        None => format!("{name} has lost no commit."),
+        Some(end) => format!(
+            "The recovered data of {name} ends at {}, LSN {}. Any commit between then and the recovery is lost.",
+            end.time, end.lsn
+        ),
+        None => format!("This recovery has discarded no commit of {name}."),
     };
     outcome + &format_disabled_subscriptions(&branch.disabled_subscriptions)
 }

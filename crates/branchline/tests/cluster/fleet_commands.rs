@@ -145,3 +145,21 @@ async fn branches_without_a_safe_quorum_are_recovered_together() {
     }
     assert_eq!(cluster.run_json(&recovery).await, json!([]));
 }
+
+#[tokio::test]
+async fn recovery_of_all_branches_names_the_disabled_subscriptions() {
+    let cluster = TestCluster::start().await;
+    cluster.create_database("shop", &[]).await;
+    let subscription =
+        "CREATE SUBSCRIPTION feed CONNECTION 'host=/nonexistent' PUBLICATION prices WITH (connect = false)";
+    cluster.run_sql("shop", subscription).await;
+    cluster.run_json(&["gc", "shop"]).await;
+    cluster.kill_all_nodes().await;
+    cluster.erase_node("log-server-1").await;
+    cluster.erase_node("log-server-2").await;
+    cluster.start_all_nodes().await;
+    let is_marked = async || cluster.run_json(&["branch", "show", "shop/main"]).await["needs_recovery"] == true;
+    wait_until("the branch needs recovery", is_marked).await;
+    let output = cluster.run_command(&["branch", "recover", "--all", "--accept-data-loss"]).await.stdout;
+    assert!(output.contains("Subscription postgres.feed is disabled"), "{output}");
+}

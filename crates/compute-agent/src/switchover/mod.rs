@@ -184,7 +184,12 @@ impl Attempt<'_> {
             )));
         }
         if self.call.keeps_connections {
-            let lists = [&report.unmovable, &report.direct_connections, &processes.list_jobs("it is a job").await?];
+            // A direct connection can have opened since the last readiness check.
+            let (direct_connections, jobs) = tokio::try_join!(
+                processes.list_direct_connections(CALL_TIMEOUT / 4),
+                processes.list_jobs("it is a job")
+            )?;
+            let lists = [&report.unmovable, &direct_connections, &jobs];
             let ended_count = lists.iter().map(|list| list.len()).sum::<usize>();
             if ended_count + report.reader_pids.len() + report.listener_count + self.call.unreachable_gateways.len() > 0
             {

@@ -39,7 +39,7 @@ async fn observe_connections(gateways: &Gateways<'_>, branch: BranchId) -> Resul
 async fn add_processes(server: &Server, report: &mut SwapReport) -> Result<()> {
     let session = timeout(PREPARE_CALL_TIMEOUT, server.admin.open_session()).await.map_err(Error::unavailable)??;
     let processes = Processes { session: &session, shared: &server.shared };
-    report.direct_connections = processes.list_direct_connections().await?;
+    report.direct_connections = processes.list_direct_connections(CALL_TIMEOUT).await?;
     report.blockers.extend(processes.list_jobs("it is running an extension's job").await?);
     Ok(())
 }

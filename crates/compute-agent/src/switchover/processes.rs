@@ -1,5 +1,7 @@
 //! Finds the old server's processes that matter to a switch, and that no gateway reports.
 
+use std::time::Duration;
+
 use branchline_compute_shared::{ProcessClass, SharedServer};
 use branchline_rpc::calls::gateway::{ConnectionReport, SwapReport};
 use branchline_rpc::calls::swap_timeouts::CALL_TIMEOUT;
@@ -36,9 +38,13 @@ pub struct Processes<'a> {
 }
 
 impl Processes<'_> {
-    async fn list_class(&self, class: ProcessClass, condition: &str, reason: &str) -> Result<Vec<ConnectionReport>> {
-        // The other classes are listed in the pause.
-        let duration = if class == ProcessClass::DirectClient { CALL_TIMEOUT } else { CALL_TIMEOUT / 4 };
+    async fn list_class(
+        &self,
+        class: ProcessClass,
+        condition: &str,
+        reason: &str,
+        duration: Duration,
+    ) -> Result<Vec<ConnectionReport>> {
         let listing = timeout(duration, list_processes(self.session, condition, reason)).await;
         let mut reports =
             listing.map_err(|_| Error::unavailable("the old server did not list its processes in time"))??;
@@ -46,14 +52,14 @@ impl Processes<'_> {
         Ok(reports)
     }
 
-    pub async fn list_direct_connections(&self) -> Result<Vec<ConnectionReport>> {
+    pub async fn list_direct_connections(&self, duration: Duration) -> Result<Vec<ConnectionReport>> {
         let condition = "client_addr IS NOT NULL AND leader_pid IS NULL";
-        self.list_class(ProcessClass::DirectClient, condition, "it bypasses the gateways").await
+        self.list_class(ProcessClass::DirectClient, condition, "it bypasses the gateways", duration).await
     }
 
     /// Returns the running jobs, or else those that wait at the closed gate.
     pub async fn list_jobs(&self, reason: &str) -> Result<Vec<ConnectionReport>> {
-        self.list_class(ProcessClass::Job, "true", reason).await
+        self.list_class(ProcessClass::Job, "true", reason, CALL_TIMEOUT / 4).await
     }
 
     /// Call it in the pause, in which the other gateways have no open write transaction apart from those in `report`.
@@ -68,7 +74,7 @@ impl Processes<'_> {
         let names = Vec::from_iter(unreachable_gateways.iter().map(NodeName::to_string)).join(" or ");
         let reason = format!("it has an open write transaction through {names}, which is unreachable");
         let condition = "backend_xid IS NOT NULL AND client_addr IS NOT NULL";
-        let mut writers = self.list_class(ProcessClass::Gateway, condition, &reason).await?;
+        let mut writers = self.list_class(ProcessClass::Gateway, condition, &reason, CALL_TIMEOUT / 4).await?;
         let is_reported = |pid| report.blockers.iter().chain(&report.unmovable).any(|known| known.backend_pid == pid);
         writers.retain(|writer| !is_reported(writer.backend_pid));
         Ok(writers)

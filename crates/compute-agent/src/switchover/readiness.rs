@@ -11,6 +11,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::locks::{LockWaits, sample_lock_waits};
 use super::processes::Processes;
+use crate::admin::query_json;
 use crate::primary::Primary;
 use crate::server::Server;
 use crate::slots;
@@ -72,6 +73,19 @@ pub async fn check_unlogged_count(server: &Server, is_forced: bool) -> Result<()
     Ok(())
 }
 
+/// Only a requested swap may apply a setting that needs a restart.
+async fn check_pending_settings(server: &Server) -> Result<()> {
+    // Reading the files marks the settings that no reload has seen.
+    let query = "SELECT to_json(ARRAY(SELECT name FROM pg_show_all_settings()
+        WHERE (SELECT count(*) >= 0 FROM pg_show_all_file_settings()) AND pending_restart))";
+    let listing = async { query_json::<Vec<String>>(&server.admin.open_session().await?, query).await };
+    let names = timeout(CALL_TIMEOUT, listing).await.map_err(Error::unavailable)??;
+    if names.is_empty() {
+        return Ok(());
+    }
+    Err(Error::refused(format!("the server stays, because a swap would change {}", names.join(", "))))
+}
+
 impl<'a> Replacement<'a> {
     pub async fn find_ready_server(&self) -> Result<ServerAddress> {
         let StandbyStatus { address, pid, mut missing_settings, .. } = self.wait_for_standby(PROGRESS_INTERVAL).await?;
@@ -84,6 +98,9 @@ impl<'a> Replacement<'a> {
             )));
         }
         check_unlogged_count(&self.primary.server, self.call.is_forced).await?;
+        if self.call.keeps_connections {
+            check_pending_settings(&self.primary.server).await?;
+        }
         let server = ServerAddress { compute: self.call.replacement, address, pid };
         self.copy_unlogged_relations(&server).await?;
         Ok(server)
@@ -100,7 +117,7 @@ impl<'a> Replacement<'a> {
         let lowered_limits = timeout(CALL_TIMEOUT, LoweredLimits::find_limits(&session, &status.capacities)).await;
         let lowered_limits = lowered_limits.map_err(Error::unavailable)?.map_err(Error::unavailable)?;
         let processes = Processes { session: &session, shared: &self.primary.server.shared };
-        let direct_connections = processes.list_direct_connections().await?;
+        let direct_connections = processes.list_direct_connections(CALL_TIMEOUT).await?;
         let lock_waits = sample_lock_waits(&session).await?;
         Ok(Readiness { has_slots, lowered_limits, lock_waits, direct_connections, session, unlogged_copy })
     }

@@ -42,6 +42,7 @@ const DEFAULT_TIMEOUT: Duration = Duration::from_secs(300);
 const DEFAULT_FORCED_DRAIN_TIMEOUT: Duration = Duration::from_secs(10);
 /// It ends before a drain would hold clients on account of long transactions.
 const REBALANCING_TIMEOUT: Duration = Duration::from_secs(30);
+const REBALANCING_CAUSE: &str = "the hosts' load was uneven";
 const INITIAL_PROGRESS: &str = "the replacement is starting";
 /// A swap renews its replacement much more often.
 const REPLACEMENT_LIFETIME: Duration = Duration::from_secs(30);
@@ -56,6 +57,7 @@ pub async fn swap_compute(
     options: &SwapCompute,
     cause: &str,
 ) -> Result<Option<SwapSummary>> {
+    wait_for_rebalancing(controller, branch).await;
     run_swap(controller, request, branch, options, cause, false).await
 }
 
@@ -63,7 +65,17 @@ pub async fn swap_compute(
 pub async fn rebalance_server(controller: &Controller, branch: BranchId, node: &NodeName) -> Result<()> {
     let timeout_millis = Some(REBALANCING_TIMEOUT.as_millis() as u64);
     let options = SwapCompute { node: Some(node.to_string()), timeout_millis, ..SwapCompute::default() };
-    run_swap(controller, &RequestId::generate(), branch, &options, "the hosts' load was uneven", true).await.map(drop)
+    run_swap(controller, &RequestId::generate(), branch, &options, REBALANCING_CAUSE, true).await.map(drop)
+}
+
+/// A rebalancing swap must not refuse a requested one, or abandon a forced one that has joined it.
+async fn wait_for_rebalancing(controller: &Controller, branch: BranchId) {
+    let completion = controller.computes.wait_until(|computes| {
+        let record = computes.get_record(&branch);
+        let replacement = record.as_ref().and_then(|record| record.get_replacement());
+        replacement.is_none_or(|replacement| replacement.cause != REBALANCING_CAUSE).then_some(())
+    });
+    tokio::time::timeout(REBALANCING_TIMEOUT + REPLACEMENT_LIFETIME, completion).await.ok();
 }
 
 async fn run_swap(
@@ -250,7 +262,7 @@ async fn choose_spec(
     is_serving: bool,
     options: &SwapCompute,
 ) -> Result<ComputeSpec> {
-    let is_test_branch = old.is_some_and(|old| old.is_test_branch) && !controller.has_endpoint(branch.id);
+    let is_test_branch = old.is_none_or(|old| old.is_test_branch) && !controller.has_endpoint(branch.id);
     let demand = CacheDemand::from_branch(controller, branch.id, is_test_branch);
     let standby = standby.filter(|standby| !placement::has_healthier_peer(controller, &standby.node));
     let rank_agents = || {

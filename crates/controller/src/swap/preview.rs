@@ -5,7 +5,7 @@ use branchline_rpc::calls::agent::PreviewSwitch;
 use branchline_types::{ErrorKind, Result};
 use tokio::time::Instant;
 
-use super::{PREPARATION_TIMEOUT, choose_spec, list_gateways, wait_for_swappable_server};
+use super::{PREPARATION_TIMEOUT, choose_spec, list_gateways, wait_for_rebalancing, wait_for_swappable_server};
 use crate::api::{SwapCompute, SwapPreview};
 use crate::controller::Controller;
 
@@ -15,6 +15,7 @@ async fn fill_preview(
     options: &SwapCompute,
     preview: &mut SwapPreview,
 ) -> Result<()> {
+    wait_for_rebalancing(controller, branch.id).await;
     let deadline = Instant::now() + PREPARATION_TIMEOUT;
     let (current, is_serving) = wait_for_swappable_server(controller, branch.id, options.force, deadline).await?;
     let old = current.as_ref().map(|current| current.get_primary());
