@@ -82,6 +82,7 @@ pub struct ObjectStoreConfig {
     /// PEM certificates of authorities to trust besides the system's.
     pub ca_file: Option<PathBuf>,
     /// The service encrypts each new object with this KMS key. Without it, the bucket's default encryption applies.
+    #[serde(skip_serializing_if = "Option::is_none")]
     pub kms_key_id: Option<String>,
     /// Lets a node use an `http` endpoint off loopback. It saves CPU, and is off because all data is then readable on
     /// the network. Turn it on in a network that is already encrypted; see journal/node-tls.md.

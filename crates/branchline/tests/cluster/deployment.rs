@@ -54,10 +54,13 @@ async fn created_files_are_private_and_never_overwritten() {
 #[tokio::test]
 async fn deployment_with_the_credential_chain_stores_no_key() {
     let directory = tempfile::tempdir().unwrap();
-    let creation = format!("{CREATION} https://bucket.s3.invalid --virtual-hosted-style --use-credential-chain");
+    let creation = format!(
+        "{CREATION} https://bucket.s3.invalid --virtual-hosted-style --use-credential-chain --kms-key-id alias/shop"
+    );
     assert_eq!(run_program(directory.path(), &creation).await.exit_code, Some(0));
     let config = fs::read_to_string(directory.path().join("files/shared/branchline.toml")).unwrap();
     assert!(!config.contains("access_key") && config.contains("virtual_hosted_style = true"));
+    assert!(config.contains("kms_key_id = \"alias/shop\""));
 }
 
 #[tokio::test]
