@@ -54,6 +54,9 @@ identity makes that case stop with an error.
   Every request now names the server that it is for.
 - **A replica that fell 64 MB behind was excluded for 10 s,** like one with a failed disk. A benchmark that paused each
   server for 4 s, 2 s apart, then stopped commits for 1.9 s. Only a server that refuses appends is excluded now.
+- **An undecided proposal stopped all reconnections,** because one task did both. While etcd was full, a paused server caused
+  a proposal and lost its connection. After a second server's pause, commits stayed stopped although all servers ran. The
+  writer now reconnects to the replicas of both epochs while it retries the transaction.
 
 ## Clocks
 

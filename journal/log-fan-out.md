@@ -34,6 +34,10 @@ loop. To the protocol, that move is a reconnection. Its only change is that hear
 A new writer pings each shared connection, because a handshake used to prove that the server was not paused. The first version queued no message in
 `append_wal`, and a test showed that a writer which was dropped at once then never sent that WAL.
 
+A bulk load fills its window on the shared sockets before it moves. With 100 Mbit/s for all of an agent's traffic to log servers (`tc`, with a 400 kB queue), a
+neighbor's longest commit gap at the start of three 14 MB copies was 0.25, 1.05 and 1.06 s, against 0.06 to 0.09 s with `204a753`. This is not fixed. A smaller window on
+the shared thread would bound it, but a stopping server's source must still be drained without a quorum.
+
 ## Page server memory
 
 With `memory_cache_mb=128`, three page servers and 40 idle branches of 128 shards; one run for each row:

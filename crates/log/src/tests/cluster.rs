@@ -65,14 +65,14 @@ async fn copy_unless_paused(
 }
 
 async fn run_proxy(
-    listener: tokio::net::TcpListener,
-    target: String,
+    listener: &tokio::net::TcpListener,
+    target: &str,
     is_paused: watch::Receiver<bool>,
     copied_bytes: Arc<AtomicUsize>,
 ) {
     let mut copies = JoinSet::new();
     while let Ok((client, _)) = listener.accept().await
-        && let Ok(server) = tokio::net::TcpStream::connect(&target).await
+        && let Ok(server) = tokio::net::TcpStream::connect(target).await
     {
         client.set_nodelay(true).and(server.set_nodelay(true)).unwrap();
         let ((client_input, client_output), (server_input, server_output)) = (client.into_split(), server.into_split());
@@ -84,6 +84,7 @@ async fn run_proxy(
 struct Server {
     metrics: Arc<Mutex<Registry>>,
     is_paused: watch::Sender<bool>,
+    reset_request: watch::Sender<()>,
     task: AbortOnDropHandle<Result<()>>,
 }
 
@@ -199,10 +200,20 @@ impl Cluster {
             };
             let ((is_paused, receiver), config) = (watch::channel(false), self.config.clone());
             let (copied_bytes, metrics) = (self.copied_bytes.clone(), context.metrics.clone());
+            let (reset_request, mut resets) = watch::channel(());
+            let proxy_task = async move {
+                loop {
+                    tokio::select! {
+                        biased;
+                        Ok(()) = resets.changed() => {}
+                        () = run_proxy(&proxy, &target, receiver.clone(), copied_bytes.clone()) => return,
+                    }
+                }
+            };
             let mut task = AbortOnDropHandle::new(tokio::spawn(async move {
                 tokio::select! {
                     result = run_service(context, listeners, config) => result,
-                    () = run_proxy(proxy, target, receiver, copied_bytes) => Ok(()),
+                    () = proxy_task => Ok(()),
                 }
             }));
             let registration = self
@@ -210,7 +221,7 @@ impl Cluster {
                 .get_nodes()
                 .wait_until(|nodes| nodes.get_record(&name).filter(|node| node.data_address == address));
             tokio::select! {
-                _ = limit_time(registration) => return self.servers[index] = Some(Server { metrics, is_paused, task }),
+                _ = limit_time(registration) => return self.servers[index] = Some(Server { metrics, is_paused, reset_request, task }),
                 result = &mut task => assert_eq!(result.unwrap().unwrap_err().kind, ErrorKind::Refused),
             }
             tokio::time::sleep(Duration::from_millis(20)).await;
@@ -238,6 +249,10 @@ impl Cluster {
 
     pub fn set_paused(&self, index: usize, is_paused: bool) {
         self.servers[index].as_ref().expect("the server runs").is_paused.send_replace(is_paused);
+    }
+
+    pub fn reset_connections(&self, index: usize) {
+        self.servers[index].as_ref().expect("the server runs").reset_request.send_replace(());
     }
 
     pub fn has_degraded_epochs(&self, index: usize) -> bool {

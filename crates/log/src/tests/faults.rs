@@ -290,6 +290,25 @@ async fn commits_continue_while_etcd_cannot_decide_a_replacement() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_writer_reconnects_while_etcd_cannot_decide_a_replacement() {
+    let cluster = Cluster::start(4).await;
+    let branch = cluster.create_branch().await;
+    let mut writer = cluster.open_writer(branch).await;
+    let paused_member = cluster.list_members(branch).await[0];
+    *cluster.etcd.outage.lock() = Outage::LostRequests;
+    cluster.set_paused(paused_member, true);
+    wait_until(async || *cluster.etcd.failed_transaction_count.lock() >= 3).await;
+    cluster.set_paused(paused_member, false);
+    (0..4).for_each(|index| cluster.reset_connections(index));
+    for _ in 0..3 {
+        writer.commit_transactions(1, 100).await;
+    }
+    *cluster.etcd.outage.lock() = Outage::None;
+    writer.writer.close().await.unwrap();
+    cluster.verify_wal(branch, &writer.wal).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn the_head_is_never_taken_from_a_replaced_epoch() {
     let cluster = Cluster::start(4).await;
     let branch = cluster.create_branch().await;

@@ -1,5 +1,6 @@
 //! Connects a writer to the log servers that it may use.
 
+use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -7,13 +8,14 @@ use branchline_metadata::records::{EpochReplica, NodeRecord};
 use branchline_types::{BranchId, NodeName, Result};
 use branchline_wire::Credential;
 use futures::StreamExt;
-use futures::future::BoxFuture;
+use futures::future::{BoxFuture, join_all};
 use futures::stream::FuturesUnordered;
-use tokio::time::{Instant, timeout_at};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use super::link::Link;
 use super::placement::{Score, spread_servers};
 use super::threads::ThreadHandle;
+use super::transport::Transport;
 use crate::LogClient;
 use crate::protocol::{QUORUM_SIZE, REPLICA_COUNT};
 
@@ -79,6 +81,22 @@ impl Connector {
                 }
             }
         }
+    }
+}
+
+/// Reconnects the writer's replicas at `interval`, without choosing other servers.
+pub async fn reconnect_replicas(client: &LogClient, transport: &Transport, interval: Duration) -> Infallible {
+    let credential = &client.get_context().issue_node_credential();
+    let reconnect_server = |node| async move {
+        let (server, thread) = (client.get_nodes().get_record(&node)?, transport.state.lock().thread.clone());
+        let link = timeout(CONNECT_TIMEOUT, thread.reach_server(&server, credential)).await.ok()?.ok()?;
+        transport.update_state(|state| state.insert_link(link));
+        Some(())
+    };
+    loop {
+        sleep(interval).await;
+        let nodes = transport.state.lock().protocol.list_disconnected_nodes();
+        join_all(nodes.into_iter().map(reconnect_server)).await;
     }
 }
 

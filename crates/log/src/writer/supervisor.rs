@@ -10,7 +10,7 @@ use branchline_types::{BranchId, Error, NodeName, Result};
 use tokio::sync::{Mutex, watch};
 use tokio::time::{Instant, sleep};
 
-use super::connector::{Connector, select_replicas};
+use super::connector::{Connector, reconnect_replicas, select_replicas};
 use super::earlier_wal::wait_for_missing_wal;
 use super::migration::migrate_writer;
 use super::placement::{Score, rank_servers};
@@ -190,8 +190,11 @@ impl Supervisor {
             }
             return Err(missing.error);
         }
-        let result =
-            recorder.replace_epoch(transport, |state| find_better_replicas(state, &ranked, is_rebalancing)).await;
+        let result = tokio::select! {
+            result = recorder.replace_epoch(transport, |state| find_better_replicas(state, &ranked, is_rebalancing)) => result,
+            // A proposal stays undecided for as long as etcd refuses writes.
+            never = reconnect_replicas(&self.client, transport, REPAIR_INTERVAL) => match never {},
+        };
         self.recorded_log.send_replace(recorder.log.clone());
         result
     }

@@ -66,9 +66,9 @@ impl State {
         }
     }
 
-    /// Ignores a link of a thread that the writer has left.
+    /// Ignores a link of a thread that the writer has left, and every link once the writer has stopped.
     pub fn insert_link(&mut self, link: Arc<Link>) {
-        if link.thread_index == self.thread.index {
+        if link.thread_index == self.thread.index && self.protocol.get_failure().is_none() {
             self.outbox.retain(|(node, _)| *node != link.node);
             self.protocol.handle_connection(&link.node, Some(link.identity));
             self.links.insert(link.node.clone(), link);

@@ -6,7 +6,7 @@
 
 mod handover;
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 use branchline_metadata::records::{Epoch, LogCursor, LogServerIdentity};
@@ -144,6 +144,13 @@ impl WriterState {
     pub fn has_replica_on(&self, node: &NodeName) -> bool {
         let mut replicas = self.iterate_epochs().flat_map(|epoch| &epoch.replicas);
         replicas.any(|replica| replica.node == *node && replica.state != ReplicaState::Failed)
+    }
+
+    /// Returns the servers whose replicas, recorded or proposed, can continue after a reconnection.
+    pub fn list_disconnected_nodes(&self) -> BTreeSet<NodeName> {
+        let replicas = self.iterate_epochs().flat_map(|epoch| &epoch.replicas);
+        let disconnected = replicas.filter(|replica| replica.state == ReplicaState::Disconnected);
+        disconnected.map(|replica| replica.node.clone()).collect()
     }
 
     fn iterate_epochs(&self) -> impl Iterator<Item = &Replication> {
