@@ -1,6 +1,7 @@
 """Records a history under random faults and commands. Usage: python -m reproductions.recorder.histories --help
 
-The `partition` fault needs a private network namespace, as with `unshare --net`.
+The `partition` fault needs a private network namespace, as with `unshare --net`. The exit code is 1 after a violation,
+or if a command never completed. A swap that restarts the server does not count as completed.
 """
 
 import argparse
@@ -15,6 +16,7 @@ import re
 import shutil
 import signal
 import subprocess
+import sys
 import threading
 import time
 from pathlib import Path
@@ -356,10 +358,11 @@ class HistoryRun:
         event = {"name": name, "is_fault": is_fault, "start": time.time(), "end": float("inf")}
         self.events.append(event)
         result = function()
-        event.update(end=time.time(), result=str(result or ""))
         swap = result.value.get("swap") if result and isinstance(result.value, dict) else None
-        notes = {key: value for key, value in (swap or {}).items() if value and re.search("reason|ended|closed", key)}
-        print(format_time(event["start"])[11:23], name, event["result"], notes or "", flush=True)
+        is_complete = is_fault or bool(result and result.exit_code == 0 and not (swap or {}).get("restart_reason"))
+        event.update(end=time.time(), result=str(result or ""), is_complete=is_complete)
+        notes = {key: value for key, value in (swap or {}).items() if value and re.search("reason|ended|rolled", key)}
+        print(format_time(event["start"])[11:23], name, event["result"], format_text(notes or ""), flush=True)
         return event
 
     def run_round(self):
@@ -444,12 +447,17 @@ def print_report():
         records = run.record_histories()
         log_lines = run.search_logs()
     print(f"background_count={run.background_count} log_line_count={len(log_lines)}", *log_lines[:8], sep="\n")
+    event_counts = collections.Counter(event["name"].split()[0] for event in run.events)
+    complete_counts = collections.Counter(event["name"].split()[0] for event in run.events if event["is_complete"])
+    print("completed:", *(f"{name}={complete_counts[name]}/{count}" for name, count in event_counts.items()))
+    has_failed = event_counts.keys() != complete_counts.keys()
     for index, record in enumerate(records):
         violations = find_violations(record)
         commits = collections.Counter(entry["kind"] for entry in record["operations"] if is_acknowledged(entry))
         print(f"operations={len(record['operations'])} commits={commits.total()} {dict(commits)}")
-        event_counts = dict(collections.Counter(event["name"].split()[0] for event in run.events))
-        print(f"branches={len(record['branches'])} {event_counts=}")
+        rates = collections.Counter(int(entry["end"]) for entry in record["operations"] if is_acknowledged(entry))
+        print(f"branches={len(record['branches'])} peak_commits_per_second={max(rates.values(), default=0)}")
+        has_failed |= bool(violations)
         for key, count in sorted(count_errors(record).items(), key=str):
             print("  error", count, *key)
         for name, evidence in violations.items():
@@ -460,7 +468,7 @@ def print_report():
             record["operations"] = [entry for entry in record["operations"] if violations or "error" in entry]
             record["snapshots"] = record["snapshots"] if violations else {}
             Path(options.output_directory, f"record-{options.seed}-{index}.pickle").write_bytes(pickle.dumps(record))
-    print("DONE")
+    sys.exit("FAILED" if has_failed else 0)
 
 
 if __name__ == "__main__":
