@@ -51,3 +51,7 @@ Three faults appeared on the way:
   change of it. The case now vacuums `pg_class` first.
 - A rebuild named one of its temporary objects twice in a deletion. MinIO's reply then lacked a key, and the branch's deletions stopped for good.
   The in-memory store accepts that, so only a cluster showed it.
+
+Merging around damage also removed a protection. The failing merge had kept the state at the run's start, which a rebuild reads, while the repair's
+record kept only the WAL. A repair that outlasted the retention and was then restarted lost the layer for good. A shard now does not advance
+a branch's horizon while that record is pending (`repair_that_outlasts_the_retention_rebuilds_the_layer`).

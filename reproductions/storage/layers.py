@@ -537,6 +537,42 @@ def check_layer_that_fails_compaction_is_rebuilt(context):
     )
 
 
+@define_case(timeout_seconds=240)
+def check_repair_that_outlasts_the_retention_rebuilds_the_layer(context):
+    """A layer is corrupt. Its rebuild waits for unavailable WAL until the layer has left the retention, and the page
+    server then restarts. Trigger: gc runs before the restart. Control: it does not.
+    """
+    retention_seconds = 30
+    settings = FAST_ARCHIVING | {"page_server.disk_cache_mb": 0, "page_server.memory_cache_mb": 0}
+    cluster = context.start_cluster("--page-servers", 1, *FAST_STORAGE_FLAGS, settings=settings)
+    proxy, bucket = cluster.start_proxy("http", "object-store-1", ["page-server-1"]), Bucket(cluster)
+    uri = cluster.create_database("shop", "--retention", f"{retention_seconds}s", "--set=autovacuum=off")
+    connection = context.open_connection(uri)
+    run_statement(connection, f"CREATE EXTENSION pg_buffercache; {CREATE_PLAIN_ORDERS}; {INSERT_ORDERS}")
+    cluster.require_command("gc", "shop")
+    layer_key, expected = create_table_in_own_layer(cluster, uri, "invoices")
+    # Cleanup adds margins to the retention.
+    expiry_time = time.monotonic() + retention_seconds + 8
+
+    def insert_and_list_archive_keys():
+        run_statement(connection, "INSERT INTO orders VALUES (1)")
+        return [key for key in bucket.list_objects() if "/wal/" in key]
+
+    # The log servers trim the layer's WAL while they archive the next objects.
+    archive_keys = insert_and_list_archive_keys()
+    has_archived = wait_until(lambda: len(insert_and_list_archive_keys()) >= len(archive_keys) + 4, 60, 0.3)
+    require_condition(has_archived, "no further WAL was archived")
+    proxy.set_rules({"action": "status", "status": 503, "method": "GET", "path": "|".join(archive_keys)})
+    bucket.corrupt_object(layer_key)
+    read_cold_checksum(uri, "invoices")
+    require_condition(wait_until(lambda: proxy.get_request_counts()["status GET"], 30), "no rebuild read the archive")
+    time.sleep(max(0, expiry_time - time.monotonic()))
+    collection = cluster.run_command("gc", "shop", timeout_seconds=20) if context.should_inject_fault else None
+    cluster.kill_node("page-server-1")
+    cluster.start_node("page-server-1")  # It no longer uses the proxy.
+    assert_equal(f"checksum after gc: {collection}", wait_for_checksum(uri, "invoices", 60), expected)
+
+
 @define_case(timeout_seconds=180)
 def check_layer_is_rebuilt_after_repair_of_child_branch(context):
     """Trigger: a layer of a child branch is corrupt and is rebuilt. Then a layer of main becomes corrupt.
@@ -590,19 +626,30 @@ def check_layer_that_fails_xid_target_is_rebuilt(context):
     assert_equal("rows", try_query(cluster.get_uri("shop/restored"), "SELECT count(*) FROM orders"), [(2501,)])
 
 
+def flush_until_merge(cluster, uri):
+    """Complete the first merge of a database with one shard. It takes the eight runs after the first state."""
+    bucket, seen_keys = Bucket(cluster), set()
+    while len(seen_keys) <= 8:
+        run_query(uri, "SELECT pg_current_xact_id(), pg_logical_emit_message(true, 'test', '')")
+        cluster.require_command("gc", "shop")
+        seen_keys |= list_run_directories(bucket)
+    require_condition(wait_until(lambda: len(list_run_directories(bucket)) < 8, 120), "no merge has ended")
+
+
 @define_case(timeout_seconds=300)
 def check_lost_layer_fails_no_read_of_an_unchanged_table(context):
     """A layer has only changes of `orders` and `items`. Its WAL is gone, as after the retention.
 
     Trigger: that layer is lost. Control: only the WAL is gone.
     """
-    cluster = context.start_cluster("--page-servers", 1, *FAST_STORAGE_FLAGS)
+    settings = {"page_server.memory_layer_limit_mb": 1024}  # The load of `events` then causes few flushes.
+    cluster = context.start_cluster("--page-servers", 1, *FAST_STORAGE_FLAGS, settings=settings)
     uri, bucket = cluster.create_database("shop"), Bucket(cluster)
     run_query(uri, "CREATE EXTENSION pg_buffercache", CREATE_PLAIN_ORDERS)
     create_table_in_own_layer(cluster, uri, "invoices")
     # Without the VACUUM, the next session prunes a page of pg_class, and the layer has that change too.
     run_query(uri, "CREATE TABLE items (id int)", "CREATE TABLE events (note text)", "VACUUM pg_class")
-    cluster.require_command("gc", "shop")
+    flush_until_merge(cluster, uri)  # Otherwise that merge could replace the layer before its loss.
     earlier_layers = bucket.list_layers()
     run_query(uri, "INSERT INTO orders VALUES (1)", "INSERT INTO items VALUES (1)")
     cluster.require_command("gc", "shop")
@@ -614,6 +661,8 @@ def check_lost_layer_fails_no_read_of_an_unchanged_table(context):
     run_statement(connection, f"SET max_parallel_workers_per_gather = 0; EXPLAIN {count_invoices}")
     cluster.require_command("gc", "shop")
     cluster.kill_node("page-server-1")
+    is_stored = lost_layers and lost_layers.keys() <= bucket.list_layers().keys()
+    require_condition(is_stored, f"a merge has replaced {lost_layers=}")
     for key in re.findall(r"<Key>([^<]*/wal/[^<]*)</Key>", listing) + list(lost_layers) * context.should_inject_fault:
         bucket.send_request("DELETE", key)
     cluster.start_node("page-server-1")

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use branchline_metadata::pins::load_cleanup_limits;
-use branchline_metadata::records::ManifestRecord;
+use branchline_metadata::records::{ManifestRecord, RepairRecord};
 use branchline_page_store::{CleanupEffort, ManifestRegistry};
 use branchline_types::{BranchId, Lsn, Result};
 use futures::StreamExt;
@@ -117,7 +117,15 @@ impl AttachedShard {
     }
 
     pub async fn clean_history(self: &Arc<Self>, effort: CleanupEffort) -> Result<()> {
-        let limits = &load_cleanup_limits(&self.node.context.metadata, self.registry.database).await?;
+        let (metadata, database) = (&self.node.context.metadata, self.registry.database);
+        let mut limits = load_cleanup_limits(metadata, database).await?;
+        // A rebuild reads the state at the start of its run. Without a limit, the horizon and the pins stay as they are.
+        for repair in metadata.list_records::<RepairRecord>(&database).await? {
+            if repair.is_pending_in(self.get_record()) {
+                limits.remove(&repair.branch);
+            }
+        }
+        let limits = &limits;
         let branches = match effort {
             CleanupEffort::Full => self.list_stored_branches().await?,
             // Only these have anything to reclaim, and listing all manifests costs shards times branches.

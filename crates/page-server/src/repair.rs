@@ -2,7 +2,7 @@
 //!
 //! The page store reports each damaged object that a read or a background job finds. The repair uploads an intact
 //! copy, or else rebuilds the object's keys from the log. Until then, only the reads that need the object fail. A
-//! `RepairRecord` keeps the WAL meanwhile, and makes the next owner continue.
+//! `RepairRecord` keeps the WAL and the horizon meanwhile, and makes the next owner continue.
 
 use std::collections::hash_map::Entry;
 use std::sync::Arc;
