@@ -52,7 +52,10 @@ Between separate machines one TCP stream carried 80–185 MB/s, and a host recei
 **Invariant.** The log has an image of each page at its first change after the start LSN. A page may then be read at any time until the
 end LSN, and more than once. Backup mode gives that while its session lives, and `full_page_writes` gives it otherwise. The copy records the
 loss of the session, the follower records any checkpoint or change that shows the setting off, and whichever comes second fails the import.
-A run of the source that starts with the setting off and crashes before a checkpoint leaves neither sign; it is seen only if the import connects to it.
+A run of the source that starts with the setting off and crashes before a checkpoint leaves neither sign, and such an import completed. Its rows were right in that
+test, because redo compares page LSNs, but the invariant was broken. The checkpoint that ends crash recovery has the type of a shutdown's, so any two consecutive
+shutdown checkpoints during the copy now fail the import. Accepting a run in which a session of the import saw the setting on was rejected, because a reload can
+precede its WAL record. The test is `interrupted_import_fails_after_source_run_without_checkpoint`.
 
 |Question|Chosen|Rejected|
 |---|---|---|

@@ -162,6 +162,28 @@ def check_interrupted_import_fails_after_period_without_full_page_writes(context
 
 
 @define_case(timeout_seconds=180)
+def check_interrupted_import_fails_after_source_run_without_checkpoint(context):
+    """While the agent is down, the source restarts, commits and crashes.
+
+    Trigger: that run has full_page_writes=off, which no record shows. Control: it has the value on, and a checkpoint.
+    """
+    source = start_source(context, wal_keep_size="1GB")
+    copy = PausedImport(context, source)
+    node = copy.get_description()["node"]
+    copy.cluster.kill_node(node)
+    source.stop_server()
+    source.start_server(full_page_writes="off" if context.should_inject_fault else "on")
+    run_query(source.uri, "DELETE FROM orders", *([] if context.should_inject_fault else ["CHECKPOINT"]))
+    source.stop_server("immediate")
+    source.start_server(full_page_writes="on")
+    copy.cluster.start_node(node)
+    require_condition(wait_until(lambda: "unreachable" not in str(copy.get_description()), 60), f"{node} is lost")
+    description = copy.finish_copy()
+    is_refused = "restarted twice" in description.get("message", "")
+    assert_true(is_refused if context.should_inject_fault else description["state"] == "following", str(description))
+
+
+@define_case(timeout_seconds=180)
 def check_import_without_full_page_writes_survives_page_server_restart(context):
     """Trigger: a page server restarts during the copy of a source with full_page_writes=off. Control: none does."""
     copy = PausedImport(context, start_source(context, full_page_writes="off"))
@@ -195,6 +217,16 @@ def check_import_leaves_last_free_connections_to_its_source(context):
     copy = PausedImport(context, start_source(context, **settings))
     query = "SELECT count(*) FROM pg_stat_activity WHERE query LIKE 'COPY%'"
     assert_equal("reading sessions", run_query(copy.source.uri, query), [(1 if context.should_inject_fault else 2,)])
+
+
+@define_case(timeout_seconds=180)
+def check_import_accepts_source_with_temporary_file_limit(context):
+    """Its queries exceed the source's work_mem. Trigger: the source has temp_file_limit=0. Control: it has no limit."""
+    source = start_source(context, work_mem="64kB", temp_file_limit=0 if context.should_inject_fault else -1)
+    run_query(source.uri, "SET temp_file_limit = -1", CREATE_TABLES)
+    cluster = context.start_cluster(*FAST_STORAGE_FLAGS)
+    result = cluster.run_command("database", "import", "shop", "--from", source.uri)
+    assert_true(result.exit_code == 0, str(result))
 
 
 @define_case(timeout_seconds=180)

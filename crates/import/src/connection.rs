@@ -33,7 +33,7 @@ const CANNOT_CONNECT_NOW_FIELD: &[u8] = b"\0C57P03\0";
 const COPY_BOTH_RESPONSE_TAG: u8 = b'W';
 /// Overrides what the source may have set for the role or the database.
 const SESSION_OPTIONS: &str = "-c search_path=pg_catalog -c role=none -c statement_timeout=0 \
-    -c transaction_timeout=0 -c idle_session_timeout=0";
+    -c transaction_timeout=0 -c idle_session_timeout=0 -c temp_file_limit=-1";
 
 trait Socket: AsyncRead + AsyncWrite + Send + Sync + Unpin {}
 impl<T: AsyncRead + AsyncWrite + Send + Sync + Unpin> Socket for T {}

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use branchline_log::{LogWriter, WriterObserver};
 use branchline_metadata::Transaction;
-use branchline_metadata::records::{FollowState, ImportRecord, LogRecord};
+use branchline_metadata::records::{CopyCheckpoint, FollowState, ImportRecord, LogRecord};
 use branchline_postgres_format::{Event, Record, ResourceManager, SegmentSize, WalDecoder};
 use branchline_types::{ComputeId, Error, LogPosition, Lsn, Result, Timestamp};
 use bytes::{Buf, BufMut, Bytes};
@@ -56,7 +56,7 @@ pub async fn follow_wal(
 ) -> Result<()> {
     let log = import.cluster.context.metadata.get_required::<LogRecord>(&import.branch).await?;
     let connection_lsn = parse_column(connection.run_command("IDENTIFY_SYSTEM").await?.first(), 2)?;
-    let ImportRecord { repairs, copied_templates, .. } = import.load_record().await?.value;
+    let ImportRecord { repairs, copied_templates, copy, .. } = import.load_record().await?.value;
     let authority = || async { Ok(Transaction::new().require_unchanged(&import.load_record().await?)) };
     let (sender, commits) = watch::channel(Ok((Lsn::ZERO, Lsn::ZERO)));
     let observer = Arc::new(CommitObserver(sender));
@@ -80,6 +80,7 @@ pub async fn follow_wal(
         shutdown_lsn: None,
         repairs,
         copied_templates,
+        copy,
         state,
     };
     let result = follower.stream_wal(&mut connection, slot).await;
@@ -102,6 +103,8 @@ struct Follower<'a> {
     shutdown_lsn: Option<Lsn>,
     repairs: Repairs,
     copied_templates: BTreeSet<u32>,
+    /// Only the fields that describe the source's WAL are current.
+    copy: CopyCheckpoint,
     state: &'a mut FollowState,
 }
 
@@ -161,13 +164,16 @@ impl Follower<'_> {
         }
         let mut input = &message[..];
         let stored_counts = (self.repairs.len(), self.copied_templates.len());
-        let mut lacks_full_page_writes = false;
+        let stored_copy = self.copy;
         while let Some(record) = self.decoder.decode_record(&mut input)? {
             // This also fails for a record that page servers cannot replay, such as one of an extension's own type.
             let event = record.decode_event()?;
             collect_repairs(&record, &event, &mut self.repairs)?;
             let is_during_copy = !self.state.is_consistent_at(record.start_lsn);
-            lacks_full_page_writes |= is_during_copy && shows_disabled_full_page_writes(&record, &event);
+            self.copy.lacks_full_page_writes |= is_during_copy && shows_disabled_full_page_writes(&record, &event);
+            if is_during_copy && let Event::Checkpoint { is_shutdown, .. } = event {
+                self.copy.add_source_checkpoint(record.start_lsn, is_shutdown);
+            }
             // The copy was made from the template's pages in the base backup, which can have this later change.
             if is_during_copy && self.copied_templates.iter().any(|oid| changes_database(&record, &event, *oid)) {
                 return Err(Error::refused(
@@ -198,8 +204,14 @@ impl Follower<'_> {
             };
             self.import.update_record(extend_record).await?;
         }
-        if lacks_full_page_writes {
-            self.import.update_checkpoint(|checkpoint| checkpoint.lacks_full_page_writes = true).await?;
+        if self.copy != stored_copy {
+            let copy = self.copy;
+            let merge_fields = |checkpoint: &mut CopyCheckpoint| {
+                checkpoint.lacks_full_page_writes |= copy.lacks_full_page_writes;
+                checkpoint.has_run_without_checkpoint |= copy.has_run_without_checkpoint;
+                checkpoint.restart_lsn = copy.restart_lsn;
+            };
+            self.import.update_checkpoint(merge_fields).await?;
         }
         self.writer.append_wal(lsn, &message)
     }

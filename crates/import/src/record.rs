@@ -64,6 +64,12 @@ impl Import {
                 "the copy was interrupted, and cannot continue because the source has had full_page_writes=off",
             ));
         }
+        if checkpoint.has_run_without_checkpoint {
+            return Err(Error::refused(
+                "the source restarted twice during the copy with no checkpoint in between, so its WAL cannot rule out \
+                 full_page_writes=off; repeat the import",
+            ));
+        }
         Ok(())
     }
 

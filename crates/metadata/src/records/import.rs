@@ -45,6 +45,19 @@ pub struct CopyCheckpoint {
     pub has_lost_backup_mode: bool,
     /// The source had `full_page_writes` off at some time of the copy. Recorded like `ImportRecord::repairs`.
     pub lacks_full_page_writes: bool,
+    /// The source's last checkpoint during the copy, if that was a shutdown checkpoint. Recorded like the previous field.
+    pub restart_lsn: Option<Lsn>,
+    /// Two shutdown checkpoints were consecutive. The second can be the end of crash recovery, and then no record has the
+    /// `full_page_writes` of the run between them, because a server logs no change of it at its start.
+    pub has_run_without_checkpoint: bool,
+}
+
+impl CopyCheckpoint {
+    /// Adds the source's checkpoint record at `lsn`. A follower that reconnects can add the latest ones again.
+    pub fn add_source_checkpoint(&mut self, lsn: Lsn, is_shutdown: bool) {
+        self.has_run_without_checkpoint |= is_shutdown && self.restart_lsn.is_some_and(|restart_lsn| restart_lsn < lsn);
+        self.restart_lsn = is_shutdown.then_some(lsn);
+    }
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
