@@ -12,6 +12,12 @@ become permanent. At 40 TB, about 30 TB in 2 million objects have no WAL (comput
 |Which tables?|Those in the layer's key range, from the branch's current catalogs|A server for each damaged time. The damage can keep it from starting|
 
 **Cost.** A slice that fails, or whose shard keeps moving for longer than a slice, waits for the next period. With several endpoints, only the probe's is tested for versions.
-The copies of indexes, which only a damaged layer needs, are not read. Neither the rate at size nor the effect on reads has been measured.
+Neither the rate at size nor the effect on reads has been measured.
+
+**Clean reports for damage.** Deleting, truncating and corrupting each object of a database in turn found two.
+
+- An archive object that ended between two zstd frames passed, because S3 shortens a range and each remaining frame has a valid checksum. Every read of the archive now checks the length.
+- One lost copy of a manifest, and a lost index copy, passed, because reads fall back to the other object. An idle branch keeps its manifest for ever, so the second loss
+  would have come without a warning. Both copies of a manifest and its snapshot are now read with the object ID 0, and index copies with their own IDs.
 
 **Tests.** `reproductions/storage/scrub.py`.

@@ -6,6 +6,8 @@ from reproductions.harness import assert_equal, assert_true, define_case, requir
 from reproductions.storage.layers import CHECKSUM_QUERY, CREATE_TABLE, Bucket, wait_for_checksum
 from reproductions.support.databases import FAST_ARCHIVING, FAST_STORAGE_FLAGS
 
+ZSTD_MAGIC = b"\x28\xb5\x2f\xfd"
+
 
 class StoredOrders:
     """A database whose table `orders` is in layer_key, and whose first WAL is in archive_key."""
@@ -18,6 +20,7 @@ class StoredOrders:
             self.bucket.enable_versioning()
         self.uri = self.cluster.create_database("shop", "--shards", 1, "--set=autovacuum=off")
         first_layers = self.bucket.list_layers()
+        self.index_copy_key = next(key for key in self.bucket.list_objects() if key.endswith(".indexes"))
         run_query(self.uri, "CREATE EXTENSION pg_buffercache")
         require_condition(first_keys := wait_until(self.list_archive_keys, 60), "no WAL was archived")
         [(self.load_time,)] = run_query(self.uri, "SELECT clock_timestamp()")
@@ -77,11 +80,68 @@ def check_verify_restores_archived_wal_only_with_repair(context):
     assert_true(orders.bucket.send_request("GET", orders.archive_key) == contents, "the object has other contents")
 
 
+@define_case(timeout_seconds=180)
+def check_verify_restores_archived_wal_truncated_between_frames(context):
+    """The bucket keeps versions. Trigger: an object of the archive keeps only its first block. Control: it is intact."""
+    orders = StoredOrders(context, is_versioned=True)
+
+    def archive_several_blocks():
+        run_query(
+            orders.uri, "SELECT pg_logical_emit_message(true, '', repeat('x', 1000)) FROM generate_series(1, 5000)"
+        )
+        objects = ((key, orders.bucket.send_request("GET", key)) for key in orders.list_archive_keys())
+        return next(((key, contents) for key, contents in objects if contents.count(ZSTD_MAGIC) > 3), None)
+
+    require_condition(archive_object := wait_until(archive_several_blocks, 60, 2), "no object has several blocks")
+    key, contents = archive_object
+    # The last object also has the archive's root.
+    run_query(orders.uri, "DELETE FROM orders")
+    require_condition(wait_until(lambda: orders.list_archive_keys()[-1] != key, 60), f"{key=} is the last object")
+    if context.should_inject_fault:
+        orders.bucket.send_request("PUT", key, body=contents[: contents.index(ZSTD_MAGIC, 1)])
+    exit_code, result = orders.run_verification("--repair")
+    assert_equal(
+        "outcome", (exit_code, list(result["damages"])), (0, ["archive"] if context.should_inject_fault else [])
+    )
+    assert_true(orders.bucket.send_request("GET", key) == contents, f"{key=} has other contents")
+
+
+@define_case(timeout_seconds=180)
+def check_verify_reports_and_restores_redundant_copies(context):
+    """Trigger: the index copies, or one copy of each manifest, are emptied, and finally both. Control: all are intact."""
+    orders = StoredOrders(context, is_versioned=False)
+
+    def get_outcome(*flags):
+        result = orders.cluster.run_command("verify", "shop", *flags)
+        assert_true("damages" in result.value, str(result))
+        return result.exit_code, {damage["kind"] for damage in result.value["damages"]}
+
+    def list_keys(suffix):
+        return {key for key in orders.bucket.list_objects() if key.endswith(suffix)}
+
+    def collect_outcomes(suffix):
+        """Return None if a flush may have replaced the damaged objects meanwhile."""
+        keys = list_keys(suffix)
+        for key in keys if context.should_inject_fault else ():
+            orders.bucket.send_request("PUT", key)
+        outcomes = [get_outcome(), get_outcome("--repair"), get_outcome()]
+        return outcomes if list_keys(suffix) <= keys else None
+
+    def assert_outcomes(suffix, expected):
+        outcomes = wait_until(lambda: collect_outcomes(suffix), 120)
+        assert_equal(f"outcomes for {suffix=}", outcomes, expected if context.should_inject_fault else [(0, set())] * 3)
+
+    for suffix in (".indexes", ".manifest", ".manifest-copy"):
+        assert_outcomes(suffix, [(1, {"copy"}), (0, {"copy"}), (0, set())])
+    assert_outcomes((".manifest", ".manifest-copy"), [(1, {"layer"})] * 3)
+
+
 @define_case(timeout_seconds=240)
 def check_scrub_restores_objects_that_nothing_reads(context):
-    """The bucket keeps versions. Trigger: a layer and archived WAL are overwritten. Control: they are intact."""
+    """The bucket keeps versions. Trigger: a layer, an index copy and archived WAL are overwritten. Control: none is."""
     orders = StoredOrders(context, is_versioned=True, settings={"page_server.scrub_period_seconds": 5})
-    originals = {key: orders.bucket.send_request("GET", key) for key in (orders.layer_key, orders.archive_key)}
+    keys = (orders.layer_key, orders.index_copy_key, orders.archive_key)
+    originals = {key: orders.bucket.send_request("GET", key) for key in keys}
     for key, contents in originals.items() if context.should_inject_fault else ():
         orders.bucket.send_request("PUT", key, body=contents[::-1])
 

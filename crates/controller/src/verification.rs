@@ -73,8 +73,9 @@ async fn verify_branch(
     for (byte_count, reports) in try_join_all(passes).await? {
         verification.layer_bytes += byte_count;
         for report in reports {
-            let mut damage = describe_damage(controller, branch, DamageKind::Layer, &report);
-            if has_catalogs {
+            let kind = if report.is_redundant_copy { DamageKind::Copy } else { DamageKind::Layer };
+            let mut damage = describe_damage(controller, branch, kind, &report);
+            if has_catalogs && kind == DamageKind::Layer {
                 let call = ListTablesInRanges { branch, key_ranges: report.key_ranges };
                 let result = call_started_server(controller, branch, &call, CATALOG_TIMEOUT).await;
                 damage.tables =

@@ -82,7 +82,7 @@ pub use branch::{Branch, BranchStatistics};
 pub use bulk_load::{BulkLoad, BulkWriter};
 pub use config::{Config, Tuning};
 pub use key_range::KeyRange;
-pub use maintenance::{CleanupEffort, Damage, DamagedObjects, Rebuild, ScrubStep};
+pub use maintenance::{CleanupEffort, Damage, DamagedCopy, DamagedObjects, Rebuild, ScrubStep};
 pub use metrics::Metrics;
 pub use priority::lower_thread_priority;
 pub use read::{CachedReader, ReadClass};

@@ -53,14 +53,16 @@ fn format_damage(damage: &Damage) -> String {
     let (start, end) =
         (format_position(damage.start_time, damage.start_lsn), format_position(damage.end_time, damage.end_lsn));
     let tables = damage.tables.as_ref().map_or("unknown tables".to_owned(), format_list);
-    let effect = match damage.kind {
-        DamageKind::Archive => "restores to those times".to_owned(),
-        DamageKind::Layer => format!("reads at those times or later, of: {tables}"),
+    let period = format!("from {start} to {end}");
+    let (changes, effect) = match damage.kind {
+        DamageKind::Archive => (period, "restores to those times".to_owned()),
+        DamageKind::Layer => (period, format!("reads at those times or later, of: {tables}")),
+        DamageKind::Copy => ("none".to_owned(), "only redundancy".to_owned()),
     };
     format_fields([
         ("Damage", damage.message.clone()),
         ("Branch", damage.branch.clone()),
-        ("Changes", format!("from {start} to {end}")),
+        ("Changes", changes),
         ("Affects", effect),
         ("Repaired", if damage.repaired { "yes" } else { "no" }.to_owned()),
     ])

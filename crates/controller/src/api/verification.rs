@@ -28,6 +28,8 @@ pub enum DamageKind {
     Layer,
     /// Restores to a time from `start_time` to `end_time` can fail.
     Archive,
+    /// A redundant copy of a manifest or of indexes. No read fails, and both LSNs are 0.
+    Copy,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]

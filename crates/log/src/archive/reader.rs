@@ -131,6 +131,13 @@ impl Archive {
             Err(object_store::Error::NotFound { .. }) => return Err(self.explain_missing_object(extent).await),
             result => result.map_err(Error::unavailable)?,
         };
+        // An object that is truncated between two frames would decode without an error.
+        if compressed.len() as u64 != range.end - range.start {
+            return Err(Error::corruption(format!(
+                "archive object {path} has only {} of the bytes {range:?}",
+                compressed.len()
+            )));
+        }
         let describe_error =
             move |error| Error::corruption(format!("bytes {range:?} of archive object {path}: {error}"));
         run_blocking(move || zstd::decode_all(&compressed[..]).map(Bytes::from).map_err(describe_error)).await

@@ -85,7 +85,7 @@ impl Archive {
             Err(error) if error.kind == ErrorKind::Corruption => error.message,
             result => return result.map(|()| None),
         };
-        let mut damage = DamageReport { start, end, key_ranges: Vec::new(), message, is_repaired: false };
+        let mut damage = DamageReport { start, end, message, ..DamageReport::default() };
         if should_repair {
             damage.record_repair(self.restore_earlier_version(extent).await);
         }

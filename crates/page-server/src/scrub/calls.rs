@@ -18,36 +18,42 @@ pub async fn scrub_archive(attachments: Arc<Attachments>, call: ScrubArchive) ->
 
 pub async fn scrub_layers(attachments: Arc<Attachments>, call: ScrubLayers) -> Result<ScrubReport<u128>> {
     let shard = attachments.find_shard(call.branch.get_database(), |shard| shard.get_record().id == call.shard).await?;
-    match shard.run_while_attached(run_step(&shard, &call)).await {
+    let mut report = ScrubReport::default();
+    match shard.run_while_attached(run_step(&shard, &call, &mut report)).await {
         // Without its manifest, all of the branch's layers in this shard are unknown.
         Err(error) if error.kind == ErrorKind::Corruption => {
             let (start, end) = (LogPosition::default(), LogPosition { lsn: Lsn::MAX, ..LogPosition::default() });
             let key_ranges = vec![KeyRange::ALL.first..=KeyRange::ALL.last];
-            let damage = DamageReport { start, end, key_ranges, message: error.message, is_repaired: false };
-            Ok(ScrubReport { damages: vec![damage], ..ScrubReport::default() })
+            report.damages.push(DamageReport { start, end, key_ranges, message: error.message, ..Default::default() });
         }
-        result => result,
+        result => result?,
     }
+    Ok(report)
 }
 
-async fn run_step(shard: &AttachedShard, call: &ScrubLayers) -> Result<ScrubReport<u128>> {
+async fn run_step(shard: &AttachedShard, call: &ScrubLayers, step_report: &mut ScrubReport<u128>) -> Result<()> {
     let branch = shard.open_branch(call.branch).await?;
-    if call.cursor == 0 {
-        branch.store.verify_manifest().await?;
-    }
     // No automatic repair may replace a run between the discovery of its damage and this call's repair.
     let _repair_guard = if call.should_repair { Some(branch.repair_lock.lock().await) } else { None };
     let step = branch.store.scrub_layers(call.cursor..=u128::MAX, STEP_BYTES).await?;
-    let mut damages = Vec::new();
+    (step_report.cursor, step_report.byte_count) = (step.next_id, step.byte_count);
     for damage in step.damages {
         let mut report = describe_damage(shard, call.branch, &damage).await;
         if call.should_repair {
             report.record_repair(repair_with_inputs(shard, &branch.store, &damage).await);
             shard.node.metrics.repaired_runs.inc_by(report.is_repaired.into());
         }
-        damages.push(report);
+        step_report.damages.push(report);
     }
-    Ok(ScrubReport { cursor: step.next_id, byte_count: step.byte_count, damages })
+    for copy in branch.store.scrub_copies(call.cursor..=step.next_id.map_or(u128::MAX, |id| id - 1)).await? {
+        let mut report =
+            DamageReport { message: copy.error.message.clone(), is_redundant_copy: true, ..Default::default() };
+        if call.should_repair {
+            report.record_repair(branch.store.restore_copy(&copy).await);
+        }
+        step_report.damages.push(report);
+    }
+    Ok(())
 }
 
 /// Steps go by ID, so a rebuild can need an earlier run whose damage the pass has not reached.
@@ -74,6 +80,6 @@ async fn describe_damage(shard: &AttachedShard, branch: BranchId, damage: &Damag
         end: find_position(damage.get_end_lsn()).await,
         key_ranges: damage.get_key_ranges().iter().map(|range| range.first..=range.last).collect(),
         message: damage.error.message.clone(),
-        is_repaired: false,
+        ..DamageReport::default()
     }
 }

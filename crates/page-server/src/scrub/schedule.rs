@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use branchline_metadata::records::{ArchiveRecord, LogRecord};
-use branchline_types::{BranchId, Lsn, Result, Timestamp};
+use branchline_types::{BranchId, ErrorKind, Lsn, Result, Timestamp};
 use tokio::time::sleep;
 
 use super::STEP_BYTES;
@@ -74,6 +74,13 @@ async fn scrub_layers(shard: &Arc<AttachedShard>, slice_number: u64) -> Result<(
             }
             cursor = step.next_id;
             pace_step(shard, step.byte_count).await;
+        }
+        let branch = shard.open_branch(id).await?;
+        let copies = branch.store.scrub_copies(first_id..=last_id).await.inspect_err(|error| {
+            shard.node.metrics.failed_repairs.inc_by((error.kind == ErrorKind::Corruption).into());
+        })?;
+        for copy in copies {
+            branch.store.restore_copy(&copy).await?;
         }
         Ok(())
     })

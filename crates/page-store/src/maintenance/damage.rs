@@ -6,7 +6,7 @@ use std::sync::Arc;
 use branchline_types::{Error, ErrorKind, Lsn, Result};
 
 use super::NewObjects;
-use super::restoration::restore_index_copies;
+use super::restoration::find_damaged_index_copies;
 use crate::Branch;
 use crate::format::directory::{Directory, Layer};
 use crate::format::object_name::ObjectName;
@@ -130,7 +130,9 @@ impl Branch {
             if branch.find_run_damage(&run, KeyRange::ALL, Scope::AllObjects).await?.is_some() {
                 branch.shard.report_damage(branch.id);
             }
-            restore_index_copies(branch.get_storage(), &run).await?;
+            for copy in find_damaged_index_copies(branch.get_storage(), &run, &(0..=u128::MAX)).await? {
+                self.restore_copy(&copy).await?;
+            }
         }
     }
 }

@@ -34,7 +34,7 @@ pub use self::damage::Damage;
 pub(crate) use self::ledger::{NewObjects, ObjectLedger};
 pub use self::rebuild::Rebuild;
 pub(crate) use self::rebuild::RebuildScope;
-pub use self::restoration::DamagedObjects;
+pub use self::restoration::{DamagedCopy, DamagedObjects};
 pub use self::scrub::ScrubStep;
 use crate::state::BranchState;
 

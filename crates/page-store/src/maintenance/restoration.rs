@@ -2,6 +2,8 @@
 //!
 //! A name still has only one content, so every cache and every other shard's manifest stays valid.
 
+use std::ops::RangeInclusive;
+
 use branchline_types::{BranchId, Error, ErrorKind, Result};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -74,10 +76,29 @@ impl Branch {
     }
 }
 
-/// Replaces each damaged section of the run's index copies by its original, if that is intact.
-pub(super) async fn restore_index_copies(storage: &Storage, run: &Run) -> Result<()> {
-    let Some(directory) = run.get_cached_directory() else { return Ok(()) };
-    for copy in Vec::from_iter(run.iterate_index_copies()) {
+/// A missing or damaged object whose contents other objects still have.
+pub struct DamagedCopy {
+    pub(super) name: ObjectName,
+    pub(super) contents: Bytes,
+    pub error: Error,
+}
+
+impl Branch {
+    pub async fn restore_copy(&self, copy: &DamagedCopy) -> Result<()> {
+        tracing::warn!(error = %copy.error, "restoring a redundant copy");
+        self.state.get_storage().write_object(self.state.id, copy.name, copy.contents.clone()).await
+    }
+}
+
+/// Returns the run's index copies with `ids` that have a damaged section whose original is intact.
+pub(super) async fn find_damaged_index_copies(
+    storage: &Storage,
+    run: &Run,
+    ids: &RangeInclusive<u128>,
+) -> Result<Vec<DamagedCopy>> {
+    let mut damaged_copies = Vec::new();
+    let Some(directory) = run.get_cached_directory() else { return Ok(damaged_copies) };
+    for copy in Vec::from_iter(run.iterate_index_copies().filter(|copy| ids.contains(&copy.name.id))) {
         let copy_extent = Extent { branch: run.branch, object: copy.name, range: 0..copy.byte_count };
         let stored_bytes = read_padded_extent(storage, &copy_extent).await?;
         let partitions = copy.layer_indexes.clone().flat_map(|index| directory.iterate_layer_partitions(index));
@@ -89,11 +110,12 @@ pub(super) async fn restore_index_copies(storage: &Storage, run: &Run) -> Result
             bytes.extend(original.as_deref().filter(|original| is_intact(original)).unwrap_or(section));
         }
         if bytes != stored_bytes {
-            tracing::warn!(path = %copy.name.get_path(run.branch), "restoring a damaged index copy");
-            storage.write_object(run.branch, copy.name, bytes.into()).await?;
+            let error =
+                Error::corruption(format!("index copy {} is damaged or missing", copy.name.get_path(run.branch)));
+            damaged_copies.push(DamagedCopy { name: copy.name, contents: bytes.into(), error });
         }
     }
-    Ok(())
+    Ok(damaged_copies)
 }
 
 /// Returns zeros for the bytes that a missing or truncated object lacks.

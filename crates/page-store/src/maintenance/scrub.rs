@@ -7,11 +7,18 @@ use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
 use branchline_types::{Error, ErrorKind, Result};
+use futures::TryFutureExt;
+use futures::future::join;
 
-use super::Damage;
 use super::damage::Scope;
-use crate::Branch;
+use super::restoration::find_damaged_index_copies;
+use super::{Damage, DamagedCopy};
+use crate::format::manifest::{Snapshot, StoredManifest};
+use crate::format::object_name::ObjectName;
+use crate::format::section::StoredRecord;
 use crate::key_range::KeyRange;
+use crate::storage::Storage;
+use crate::{Branch, ManifestPointer};
 
 pub struct ScrubStep {
     /// The first ID that the step has left for the next one.
@@ -51,17 +58,55 @@ impl Branch {
         Ok(step)
     }
 
-    /// Returns `Corruption` if the next owner could read no copy of the published manifest.
-    pub async fn verify_manifest(&self) -> Result<()> {
+    /// Reads the index copies with `ids` and, if those include 0, both copies of the published manifest and of its
+    /// snapshot. Returns `Corruption` if the next owner could read neither copy.
+    pub async fn scrub_copies(&self, ids: RangeInclusive<u128>) -> Result<Vec<DamagedCopy>> {
+        let mut damaged_copies = if ids.contains(&0) { self.scrub_manifest().await? } else { Vec::new() };
+        let runs = self.state.view.load().get_uploaded_runs().to_vec();
+        for run in runs {
+            damaged_copies.extend(find_damaged_index_copies(self.state.get_storage(), &run, &ids).await?);
+        }
+        Ok(damaged_copies)
+    }
+
+    async fn scrub_manifest(&self) -> Result<Vec<DamagedCopy>> {
         let get_pointer = || self.state.ledger.lock().get_pointer().cloned();
-        let Some(pointer) = get_pointer() else { return Ok(()) };
-        match self.state.get_storage().read_manifest(self.state.id, &pointer, None).await {
-            Err(error) if error.kind == ErrorKind::Corruption => {
-                // A successor, or this owner's next publication, deletes the manifest.
-                self.state.shard.list_manifests(self.state.id).await?;
-                Err(if get_pointer() == Some(pointer) { error } else { Error::unavailable(error) })
+        while let Some(pointer) = get_pointer() {
+            let result = self.read_manifest_copies(&pointer).await;
+            if result.as_ref().is_ok_and(Vec::is_empty) {
+                break;
             }
-            result => result.map(drop),
+            // A successor, or this owner's next publication, deletes the manifest.
+            self.state.shard.list_manifests(self.state.id).await?;
+            if get_pointer() == Some(pointer) {
+                return result;
+            }
+        }
+        Ok(Vec::new())
+    }
+
+    async fn read_manifest_copies(&self, pointer: &ManifestPointer) -> Result<Vec<DamagedCopy>> {
+        let (manifest, damaged_copy) = self.read_both_copies::<StoredManifest>(pointer.parse_object_name()?).await?;
+        let mut damaged_copies = Vec::from_iter(damaged_copy);
+        if let Some(name) = manifest.snapshot {
+            damaged_copies.extend(self.read_both_copies::<Snapshot>(name).await?.1);
+        }
+        Ok(damaged_copies)
+    }
+
+    async fn read_both_copies<T: StoredRecord>(&self, name: ObjectName) -> Result<(T, Option<DamagedCopy>)> {
+        let read_copy = |name: ObjectName| async move {
+            let contents = self.state.get_storage().read_object(&name.get_path(self.state.id), None).await?;
+            Ok::<_, Error>((Storage::decode_record_object::<T>(self.state.id, name, &contents)?, contents))
+        };
+        let [first, second] = name.list_copies().map(|name| read_copy(name).map_err(move |error| (name, error)));
+        match join(first, second).await {
+            (Ok((record, _)), Ok(_)) => Ok((record, None)),
+            (Err((_, error)), _) | (_, Err((_, error))) if error.kind != ErrorKind::Corruption => Err(error),
+            (Ok((record, contents)), Err((name, error))) | (Err((name, error)), Ok((record, contents))) => {
+                Ok((record, Some(DamagedCopy { name, contents, error })))
+            }
+            (Err((_, error)), Err((_, copy_error))) => Err(copy_error.add_context(error)),
         }
     }
 }

@@ -157,7 +157,7 @@ impl Storage {
         })
     }
 
-    async fn read_object(&self, path: &Path, range: Option<Range<u64>>) -> Result<Bytes> {
+    pub async fn read_object(&self, path: &Path, range: Option<Range<u64>>) -> Result<Bytes> {
         self.metrics.object_reads.inc();
         let options = GetOptions::new().with_range(range.clone());
         let bytes = match self.objects.get_opts(path, options).await {

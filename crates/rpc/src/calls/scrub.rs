@@ -45,7 +45,7 @@ pub struct ScrubReport<Cursor> {
 }
 
 /// The changes between two positions that a damaged object held. An unknown commit time is the default one.
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Debug, Default, Serialize, Deserialize)]
 pub struct DamageReport {
     pub start: LogPosition,
     pub end: LogPosition,
@@ -53,6 +53,8 @@ pub struct DamageReport {
     pub key_ranges: Vec<RangeInclusive<Key>>,
     pub message: String,
     pub is_repaired: bool,
+    /// Other objects have its contents, so it has no positions and no keys.
+    pub is_redundant_copy: bool,
 }
 
 impl DamageReport {
