@@ -70,9 +70,14 @@ class PausedImport:
     def get_description(self):
         return self.cluster.require_command("database", "list-imports")[0]
 
+    def has_copy_ended(self):
+        """An import is also listed as failed until the controller has noticed its restarted agent."""
+        description = self.get_description()
+        return description["state"] in ("following", "failed") and "unreachable" not in description.get("message", "")
+
     def finish_copy(self):
         self.proxy.set_read_limit(math.inf)
-        wait_until(lambda: self.get_description()["state"] in ("following", "failed"), 90)
+        wait_until(self.has_copy_ended, 90)
         return self.get_description()
 
     def restart_node(self, name):
@@ -177,7 +182,6 @@ def check_interrupted_import_fails_after_source_run_without_checkpoint(context):
     source.stop_server("immediate")
     source.start_server(full_page_writes="on")
     copy.cluster.start_node(node)
-    require_condition(wait_until(lambda: "unreachable" not in str(copy.get_description()), 60), f"{node} is lost")
     description = copy.finish_copy()
     is_refused = "restarted twice" in description.get("message", "")
     assert_true(is_refused if context.should_inject_fault else description["state"] == "following", str(description))
