@@ -452,3 +452,16 @@ checker does not look for. A test build of 338c6d2 then ran for 4 minutes on 32 
 A round that pauses or kills a standby can also kill the primary's host, but it was recorded as one that must spare all
 connections. The check passed only because that kill usually came within 15 s of the previous fault. On an overloaded machine it
 came after 16.6 s. The kill is now a disruption of its own, and the standby's fault before it must still spare every connection.
+
+## The check after the log's connections were multiplexed
+
+All runs used TLS, and 11 cores of a machine at a load average of 50 to 150. None had a violation, and none reached 12,000 commits a second. The last used a
+development build of d01cd967, and the others an optimized build from shortly before it. A recorder's peak is that of its busiest database.
+
+|Tool, seed|Faults|Commits|Peak a second|Branches read|Completed swaps|
+|---|---|---|---|---|---|
+|Checker, 11|64 rounds of the default kinds|371,600|3,813|372|4|
+|Checker, 12|28 rounds: pauses, partitions, erased log disks, lost tails|166,819|6,044|169|4|
+|Checker, 14|17 rounds: pauses, erased log disks, killed page servers|179,969|7,079|129|4|
+|Recorder, 2; three databases|11 kills, 7 partitions, 4 erasures, 3 pauses|267,114|1,497|47|9, and 21 forced|
+|Recorder, 3; four with 16 MB caches|4 erasures, 3 lost tails, 2 pauses, a partition|101,938|2,046|20|17 forced|
