@@ -64,6 +64,22 @@ cannot be left.
 
 A large reversal among transactions that lock two rows is always in a deadlock. It gives way after 50 ms, and takes table locks from its third attempt.
 
+## Keys that pass to another row
+
+The reversal of a deleted and reinserted key deletes and inserts too. An `UPDATE` that waited for the deleted row then changed nothing,
+and between two batches the key was absent.
+
+|Option|Result|
+|---|---|
+|Write the pair as one `UPDATE`|Cannot assign a `GENERATED ALWAYS` column, needs the application's key, and does not help after `id = id - 1`; not built|
+|Write all such rows in one transaction that locks their tables|Chosen. A statement takes its snapshot after its table locks. Writers wait for that whole transaction, also with `--batched`|
+
+## Writes without WAL
+
+`history` lists no small transaction and no insertion, so their unlogged and foreign tables went unnoticed. PostgreSQL's statistics omit foreign
+tables. The shim now tests each statement's open targets, and only after a match or a `COPY` reads the transaction's locks and logs those
+tables' OIDs. That record does not make a commit wait for the log.
+
 ## What failed
 
 - A rewriting `ALTER TABLE` logs every row as an insertion. With its catalogs skipped, the reversal deleted them all. A table is now refused if the mistake

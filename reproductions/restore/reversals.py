@@ -8,6 +8,7 @@ from reproductions.harness import (
     assert_true,
     define_case,
     require_condition,
+    run_query,
     run_statement,
     start_thread,
     try_query,
@@ -16,6 +17,7 @@ from reproductions.harness import (
 from reproductions.support.databases import FAST_STORAGE_FLAGS
 from reproductions.support.reversals import commit_mistake, read_json_lines, run_reversal, sum_rows
 from reproductions.support.shop import CREATE_ORDERS, Shop
+from reproductions.support.stock import STOCK_PORT, start_stock_server
 
 COUNT_TOTALS = "SELECT total, count(*) FROM orders GROUP BY 1 ORDER BY 1"
 ADD_FLAGS = ("--merge", "--add=public.orders.total")
@@ -29,6 +31,14 @@ CREATE_GATE = """
         RETURN true;
     END $$;
     ALTER TABLE orders ADD CHECK (id <> 1 OR wait_for_gate())"""
+SHIFT_KEYS = "UPDATE orders SET id = 0 WHERE id = 1; UPDATE orders SET id = 1 WHERE id = 2"
+CREATE_TABLES_WITHOUT_WAL = f"""
+    CREATE UNLOGGED TABLE visits (id int);
+    CREATE TABLE events (id int) PARTITION BY LIST (id); CREATE UNLOGGED TABLE new_events PARTITION OF events DEFAULT;
+    CREATE EXTENSION postgres_fdw;
+    CREATE SERVER remote FOREIGN DATA WRAPPER postgres_fdw OPTIONS (host '127.0.0.1', port '{STOCK_PORT}');
+    CREATE USER MAPPING FOR postgres SERVER remote OPTIONS (user 'postgres');
+    CREATE FOREIGN TABLE remote_notes (id int) SERVER remote"""
 
 
 def create_shop(context, row_count, *statements):
@@ -194,6 +204,53 @@ def check_write_during_reversal_is_a_conflict(context):
     actual = (result.exit_code, [(row["key"], row["later_xid"]) for row in conflicts], shop.run_writes(COUNT_TOTALS))
     conflict = (REFUSED_EXIT_CODE, [({"id": "2"}, later_xid)], [(0, 3)])
     assert_equal(f"outcome of {result}", actual, conflict if context.should_inject_fault else (0, [], [(10, 3)]))
+
+
+@define_case(timeout_seconds=400)
+def check_update_during_reversal_finds_the_restored_row(context):
+    """Trigger: the mistake gives key 1 to another row. Control: it updates the totals."""
+    shop = create_shop(context, 1500, CREATE_GATE)
+    reload = "DELETE FROM orders; COPY orders (id) FROM PROGRAM 'seq 1500'; UPDATE orders SET total = 0"
+    increment = "UPDATE orders SET total = total + 1 WHERE id = 1 RETURNING total"
+    list_waiters = "SELECT pid FROM pg_stat_activity WHERE wait_event_type = 'Lock' AND query LIKE 'UPDATE orders%'"
+    for total, mistake, flags in (11, reload, []), (12, reload, ["--batched"]), (13, SHIFT_KEYS, []):
+        shop.run_writes("INSERT INTO gate SELECT pg_postmaster_start_time()")
+        xid = commit_mistake(context, shop, mistake if context.should_inject_fault else "UPDATE orders SET total = 0")
+        reversal = start_thread(run_reversal, shop, [xid], "--apply", *ADD_FLAGS, *flags)
+        wait_for_blocked_reversal(shop)
+        update = start_thread(shop.run_writes, increment)
+        has_started = wait_until(lambda update=update: update.done() or shop.run_writes(list_waiters), 60)
+        require_condition(has_started, "the update has not started")
+        shop.run_writes("DELETE FROM gate")
+        assert_equal(f"updated row count with {mistake=} {flags=}", len(update.result()), 1)
+        assert_equal("conflicts", sum_rows(reversal.result()[0], "conflict"), [0])
+        assert_equal(f"totals with {mistake=} {flags=}", shop.run_writes(COUNT_TOTALS), [(10, 1499), (total, 1)])
+
+
+@define_case(timeout_seconds=400)
+def check_small_write_without_wal_is_refused_by_name(context):
+    """Trigger: the mistake writes one row of an unlogged or foreign table. Control: a subtransaction rolls that back."""
+    run_query(start_stock_server(context), "CREATE TABLE remote_notes AS SELECT 1 AS id")
+    shop = create_shop(context, 1, CREATE_TABLES_WITHOUT_WAL)
+    for table, statement in [
+        ("visits", "INSERT INTO visits VALUES (1)"),
+        ("visits", "COPY visits FROM PROGRAM 'seq 1'"),
+        ("new_events", "INSERT INTO events VALUES (1)"),
+        ("remote_notes", "UPDATE remote_notes SET id = 2"),
+    ]:
+        ending = "RELEASE step" if context.should_inject_fault else "ROLLBACK TO step"
+        shop.run_writes("UPDATE orders SET total = 10")
+        xid = commit_mistake(context, shop, f"UPDATE orders SET total = 0; SAVEPOINT step; {statement}; {ending}")
+        if context.should_inject_fault:
+            assert_refusal(shop, xid, f"--skip-table public.{table}")
+        else:
+            assert_equal("counts", sum_rows(run_reversal(shop, [xid])[0], "clean"), [1])
+        assert_equal(f"totals with {statement=}", shop.run_writes(COUNT_TOTALS), [(0, 1)])
+    result, _ = run_reversal(shop, [xid], "--apply", "--skip-table=public.remote_notes")
+    assert_equal(f"totals after {result}", shop.run_writes(COUNT_TOTALS), [(10, 1)])
+    if context.should_inject_fault:
+        xid = commit_mistake(context, shop, "TRUNCATE orders; DELETE FROM visits")
+        assert_refusal(shop, xid, "also wrote rows of public.visits")
 
 
 @define_case(timeout_seconds=240)

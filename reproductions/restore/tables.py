@@ -179,6 +179,27 @@ def check_table_restore_keeps_what_was_created_since(context):
     assert_equal("row count, view and validity", shop.run_writes(query), [(5000, 7, not context.should_inject_fault)])
 
 
+@define_case(timeout_seconds=400)
+def check_copy_is_independent_of_referenced_table(context):
+    """Trigger: the table has a cascading and a restricting foreign key. Control: it has none."""
+    keys = """ALTER TABLE payments ADD FOREIGN KEY (id) REFERENCES orders ON DELETE CASCADE,
+        ADD CONSTRAINT refund_key FOREIGN KEY (refund_id) REFERENCES orders;
+        COMMENT ON CONSTRAINT refund_key ON payments IS 'key'"""
+    shop = start_with_orders(
+        context,
+        "CREATE TABLE payments (id int, refund_id int) PARTITION BY LIST (id)",
+        "CREATE TABLE new_payments PARTITION OF payments DEFAULT",
+        f"INSERT INTO payments VALUES (1, 2); {keys * context.should_inject_fault}",
+    )
+    xid = commit_mistake(context, shop, "DELETE FROM payments")
+    result = restore_table(shop, xid, "--as=old_payments", table="payments")
+    assert_equal(f"exit code of {result}", result.exit_code, 0)
+    shop.run_writes("DELETE FROM orders WHERE id = 1", "DELETE FROM orders WHERE id = 2")
+    assert_equal("rows of the copy", shop.run_writes("TABLE old_payments"), [(1, 2)])
+    warnings = result.value["warnings"]
+    assert_equal(f"keys in {warnings=}", str(warnings).count("FK CONSTRAINT"), 2 * context.should_inject_fault)
+
+
 def verify_separate_restores(context, parent, child):
     """Trigger: the referenced table is restored first. Control: it is restored last."""
     shop = start_with_orders(
@@ -307,6 +328,10 @@ def check_truncated_row_with_reused_key_is_a_conflict(context):
     result, _ = run_reversal(shop, [xid], "--apply", "--skip-conflicts")
     assert_equal("repeated counts", sum_rows(result, "clean", "conflict", "already_reverted"), [0, 1, 5001])
     assert_dump(shop, expected, "after the reversal")
+    shop.run_writes("SET session_replication_role = replica", "DELETE FROM orders WHERE id = 1")
+    result, _ = run_reversal(shop, [xid], "--apply")
+    assert_equal("counts without the conflict", sum_rows(result, "clean", "already_reverted"), [1, 5001])
+    assert_dump(shop, expected, "without the conflict")
     assert_true(shop.insert_orders(1) > 5000, "the sequence has issued an ID again")
 
 

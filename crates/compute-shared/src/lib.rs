@@ -83,6 +83,8 @@ pub const AGENT_APPLICATION_NAME: &str = "branchline agent";
 pub const REVERTED_TABLES_SETTING: &str = "branchline.reverted_tables";
 /// The prefix of the logical message in which a reversal lists its rows. A new layout of that needs a new prefix.
 pub const REVERSAL_MARKER_PREFIX: &str = "branchline.revert.v1";
+/// Starts the `XLOG_NOOP` record that lists, as little-endian OIDs, the tables that its transaction wrote without heap records.
+pub const UNLOGGED_WRITES_MAGIC: &[u8] = b"BLNOWAL\x01";
 /// The OID of the role as which a superuser's `COPY` runs, or zero. Setting it also makes functions run as their owners.
 pub const COPY_ROLE_SETTING: &str = "branchline.copy_role";
 /// The environment variable that tells the shim its inherited descriptors, separated by commas.

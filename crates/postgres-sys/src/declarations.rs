@@ -194,6 +194,7 @@ declare_postgres_interface! {
         HASH_ELEM: c_int;
         HASH_ENTER: HASHACTION;
         HASH_REMOVE: HASHACTION;
+        HEAP_TABLE_AM_OID: Oid;
         IDLE_SESSION_TIMEOUT: TimeoutId;
         INDEX_ATTR_BITMAP_KEY: c_uint;
         INT4OID: Oid;
@@ -439,7 +440,7 @@ declare_postgres_interface! {
         CopyStmt { is_from: bool, is_program: bool, filename: *mut c_char }
         CreateTableSpaceStmt { location: *mut c_char }
         DestReceiver {}
-        EState { es_processed: u64 }
+        EState { es_processed: u64, es_opened_result_relations: *mut List, es_tuple_routing_result_relations: *mut List }
         ErrorContextCallback {}
         ErrorData {
             elevel: c_int, output_to_server: bool, funcname: *const c_char, sqlerrcode: c_int, message: *mut c_char,
@@ -522,6 +523,7 @@ declare_postgres_interface! {
             persistency: ReplicationSlotPersistency, xmin: TransactionId, catalog_xmin: TransactionId,
             restart_lsn: XLogRecPtr
         }
+        ResultRelInfo { ri_RelationDesc: *mut RelationData }
         ResourceOwnerData {}
         ReturnSetInfo { econtext: *mut ExprContext, isDone: ExprDoneCond }
         RmgrData { rm_name: *const c_char }

@@ -145,6 +145,7 @@ pub const HASH_BLOBS: c_int = 32;
 pub const HASH_ELEM: c_int = 8;
 pub const HASH_ENTER: HASHACTION = 1;
 pub const HASH_REMOVE: HASHACTION = 2;
+pub const HEAP_TABLE_AM_OID: Oid = 2;
 pub const IDLE_SESSION_TIMEOUT: TimeoutId = 9;
 pub const INDEX_ATTR_BITMAP_KEY: c_uint = 0;
 pub const INT4OID: Oid = 23;
@@ -464,6 +465,8 @@ impl CreateTableSpaceStmt {
 
 impl EState {
     pub const es_processed: Field<Self, u64> = Field::new(208);
+    pub const es_opened_result_relations: Field<Self, *mut List> = Field::new(136);
+    pub const es_tuple_routing_result_relations: Field<Self, *mut List> = Field::new(152);
 }
 
 impl ErrorData {
@@ -660,6 +663,10 @@ impl ReplicationSlotPersistentData {
     pub const xmin: Field<Self, TransactionId> = Field::new(72);
     pub const catalog_xmin: Field<Self, TransactionId> = Field::new(76);
     pub const restart_lsn: Field<Self, XLogRecPtr> = Field::new(80);
+}
+
+impl ResultRelInfo {
+    pub const ri_RelationDesc: Field<Self, *mut RelationData> = Field::new(8);
 }
 
 impl ReturnSetInfo {

@@ -75,7 +75,8 @@ impl<'a> Mistake<'a> {
     pub async fn load(context: &'a JobContext, transactions: &TransactionSet, purpose: Purpose<'a>) -> Result<Self> {
         FILE_DIRECTORY.set(context.host.directory.clone());
         context.report_progress("finding the commits".into());
-        let (commits, Files { written: mut files, created }) = find_commits(&context.host.log, transactions).await?;
+        let (commits, Files { written: mut files, created, unlogged_tables: written_oids }) =
+            find_commits(&context.host.log, transactions).await?;
         let database = find_database(&files)?;
         let last_state = 2 * commits.len() as StateIndex - 1;
         let open_snapshot = |state| (state, context.open_snapshot(get_state_lsn(&commits, state)));
@@ -120,17 +121,19 @@ impl<'a> Mistake<'a> {
 
         let mut unlogged_tables = catalog::list_unlogged_tables(&session).await?;
         unlogged_tables.retain(|table| is_selected(&table.lineage));
-        if let Some(table) =
-            unlogged_tables.iter().find(|table| transactions.listed_tables.contains(&table.listed_name))
+        if let Some(table) = unlogged_tables
+            .iter()
+            .find(|table| written_oids.contains(&table.oid) || transactions.listed_tables.contains(&table.listed_name))
         {
             return Err(Error::refused(format!(
-                "the WAL has no rows of the unlogged table {0}; pass --skip-table {0}",
+                "the WAL has no rows of the foreign or unlogged table {0}; pass --skip-table {0}",
                 table.name
             )));
         }
         let unlogged_names: Vec<_> = unlogged_tables.iter().take(10).map(|table| table.name.as_str()).collect();
         let warnings = Vec::from_iter((!unlogged_names.is_empty()).then(|| {
-            format!("Any changes of unlogged or foreign tables are left out, such as: {}.", unlogged_names.join(", "))
+            let names = unlogged_names.join(", ");
+            format!("A subscription, or a release before 0.2.0, may have left no record of its changes of: {names}.")
         }));
 
         let roles = tables.values().flat_map(|table| list_files(table, database)).collect();
@@ -227,6 +230,11 @@ impl<'a> Mistake<'a> {
         collect_items(
             tracker.chains.iter().zip(0..).filter(|(chain, _)| chain.has_net_change()).map(|(_, index)| index),
         )
+    }
+
+    /// The mistake satisfied the unique constraints after each write, so the opposite order usually does too.
+    pub fn sort_for_reversal(&self, rows: &mut [ChainIndex]) {
+        rows.sort_unstable_by_key(|&index| std::cmp::Reverse(self.get_chain(index).write_number));
     }
 
     pub fn get_root_table(&self, chain: &Chain) -> &Table {

@@ -7,7 +7,7 @@ use branchline_postgres_format::Oid;
 use branchline_types::Result;
 use futures::future::try_join_all;
 
-use crate::apply::{Outcome, Reverter, Target, Verdict, load_policies};
+use crate::apply::{Outcome, Reverter, Target, Verdict, find_replaced_rows, load_policies};
 use crate::chains::{ChainIndex, ChainState};
 use crate::mistake::{Mistake, Purpose};
 use crate::session::{Row, Session, SqlResult};
@@ -68,14 +68,14 @@ pub async fn revert_each_row(
     let values = RowValues::load(&mistake, &rows, job_count).await?;
     mistake.snapshots.clear();
     rows.retain(|&index| !matches!(mistake.get_chain(index).state, ChainState::Reverted { .. }));
-    // The mistake satisfied the unique constraints after each write, so the opposite order usually does too.
-    rows.sort_unstable_by_key(|&index| std::cmp::Reverse(mistake.get_chain(index).write_number));
+    mistake.sort_for_reversal(&mut rows);
 
     let is_conflict = |&index: &ChainIndex| match mistake.get_chain(index).state {
         ChainState::Clean => false,
         state => !(options.merge && state == ChainState::WrittenSince),
     };
-    let build_reverter = |target| Reverter::new(&mistake, &values, options, &policies, target);
+    let replaced_rows = find_replaced_rows(&mistake, &values, &rows)?;
+    let build_reverter = |target| Reverter::new(&mistake, &values, options, &policies, &replaced_rows, target);
     // A rehearsal on a copy finds every conflict and refusal without locking a row of the branch.
     if !rows.is_empty()
         && (!options.apply || options.batched || !options.skip_conflicts && rows.iter().any(is_conflict))

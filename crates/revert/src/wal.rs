@@ -1,7 +1,8 @@
 //! Reads a branch's history, and finds the mistake's commits in it.
 
+use branchline_compute_shared::UNLOGGED_WRITES_MAGIC;
 use branchline_log::{LogClient, Subscription, WalBatch};
-use branchline_postgres_format::{Completion, Event, Record, ResourceManager, SegmentSize, WalDecoder, Xid};
+use branchline_postgres_format::{Completion, Event, Oid, Record, ResourceManager, SegmentSize, WalDecoder, Xid};
 use branchline_types::{BranchId, Error, Fork, Lsn, RelationFork, RelationId, Result};
 use foldhash::{HashMap, HashSet};
 
@@ -70,6 +71,8 @@ pub struct Files {
     /// Those with its heap records.
     pub written: HashSet<RelationId>,
     pub created: HashSet<RelationId>,
+    /// The tables that it may have written without heap records.
+    pub unlogged_tables: HashSet<Oid>,
 }
 
 /// Returns the mistake's commits in the log's order.
@@ -83,6 +86,12 @@ pub async fn find_commits(log: &LogClient, transactions: &TransactionSet) -> Res
         {
             files_by_xid.entry(record.header.xid).or_default().created.insert(relation);
         }
+        if record.header.resource_manager == ResourceManager::XLOG
+            && let Some(oid_bytes) = record.main_data.strip_prefix(UNLOGGED_WRITES_MAGIC)
+        {
+            let oids = oid_bytes.as_chunks().0.iter().copied().map(Oid::from_le_bytes);
+            files_by_xid.entry(record.header.xid).or_default().unlogged_tables.extend(oids);
+        }
         let Some(completion) = decode_completion(record)? else {
             return visit_heap_changes(record, |file, _| {
                 files_by_xid.entry(record.header.xid).or_default().written.insert(file);
@@ -95,9 +104,12 @@ pub async fn find_commits(log: &LogClient, transactions: &TransactionSet) -> Res
                 let parent = branchline_postgres_format::widen_xid(completion.xid, *subtransaction);
                 return Err(Error::refused(format!("XID {subtransaction} is a subtransaction; pass --xid {parent}")));
             }
-            if let Some(Files { written, created }) = files_by_xid.remove(&xid).filter(|_| named_xid.is_some()) {
+            if let Some(Files { written, created, unlogged_tables }) =
+                files_by_xid.remove(&xid).filter(|_| named_xid.is_some())
+            {
                 files.written.extend(written);
                 files.created.extend(created);
+                files.unlogged_tables.extend(unlogged_tables);
             }
         }
         commits.extend(named_xid.filter(|_| completion.is_commit).map(|xid| Commit {

@@ -7,6 +7,7 @@
 #![allow(unsafe_code)]
 
 mod custom_plans;
+mod unlogged_writes;
 
 use std::ffi::{c_char, c_int, c_uint, c_void};
 use std::mem::ManuallyDrop;
@@ -17,7 +18,6 @@ use branchline_compute_shared::REVERTED_TABLES_SETTING;
 use branchline_page_protocol::{encode_batch_summary, encode_transaction_summary};
 use branchline_types::{TableChange, TransactionSummary};
 
-pub use self::custom_plans::record_query;
 use crate::agent_slots::is_agent_session;
 use crate::inheritance::iterate_ancestors;
 use crate::postgres::{borrow_text, get_setting, has_transaction_id, iterate_written_tables, read_global, sys};
@@ -120,6 +120,16 @@ impl Collector {
 }
 
 /// # Safety
+/// `query` has run, and has not ended.
+pub unsafe fn record_query(query: *mut sys::QueryDesc) {
+    // SAFETY: the caller guarantees it.
+    unsafe {
+        custom_plans::record_query(query);
+        unlogged_writes::record_query(query);
+    }
+}
+
+/// # Safety
 /// `statement` is the parse tree of a utility statement that is about to run.
 pub unsafe fn record_statement(statement: *mut sys::Node, context: sys::ProcessUtilityContext) {
     // SAFETY: the caller guarantees it, and a command's name is static.
@@ -130,6 +140,9 @@ pub unsafe fn record_statement(statement: *mut sys::Node, context: sys::ProcessU
         let command =
             str::from_utf8(borrow_text(sys::GetCommandTagName(sys::CreateCommandTag(statement)))).unwrap_or("");
         lock_collector().has_statement_entry = false;
+        if command == "COPY" {
+            unlogged_writes::record_possible_write();
+        }
         // A job's temporary functions are no change of the user's.
         if command.ends_with(" FUNCTION") && is_agent_session() {
             return;
@@ -496,10 +509,14 @@ unsafe fn take_summary(database: *const c_char) -> TransactionSummary {
 
 pub fn handle_transaction_event(event: sys::XactEvent) {
     match event {
-        sys::XACT_EVENT_PRE_COMMIT | sys::XACT_EVENT_PRE_PREPARE if has_transaction_id() => log_summary(),
+        sys::XACT_EVENT_PRE_COMMIT | sys::XACT_EVENT_PRE_PREPARE if has_transaction_id() => {
+            unlogged_writes::log_tables();
+            log_summary();
+        }
         sys::XACT_EVENT_COMMIT | sys::XACT_EVENT_ABORT | sys::XACT_EVENT_PREPARE => {
             *lock_collector() = Collector::new();
             custom_plans::discard_counts(0);
+            unlogged_writes::clear_state();
         }
         _ => {}
     }

@@ -5,6 +5,7 @@
 mod constraints;
 mod merge;
 mod plan;
+mod replacements;
 mod statements;
 mod transaction;
 
@@ -16,10 +17,11 @@ use futures::future::try_join_all;
 use tokio::time::{Instant, sleep};
 
 pub use self::merge::{Policies, load_policies};
+pub use self::replacements::find_replaced_rows;
 use self::transaction::Locking;
 use crate::RevertTransactions;
 use crate::chains::{Chain, ChainIndex};
-use crate::collections::{LargeMap, collect_items};
+use crate::collections::{LargeMap, LargeSet, collect_items};
 use crate::mistake::Mistake;
 use crate::session::{Row, Session, SqlError};
 use crate::spool::SpoolEntry;
@@ -70,6 +72,7 @@ pub struct Reverter<'a> {
     values: &'a RowValues,
     options: &'a RevertTransactions,
     policies: &'a Policies,
+    replaced_rows: &'a LargeSet<ChainIndex>,
     target: Target,
     has_committed: Cell<bool>,
 }
@@ -80,9 +83,10 @@ impl<'a> Reverter<'a> {
         values: &'a RowValues,
         options: &'a RevertTransactions,
         policies: &'a Policies,
+        replaced_rows: &'a LargeSet<ChainIndex>,
         target: Target,
     ) -> Self {
-        Self { mistake, values, options, policies, target, has_committed: Cell::new(false) }
+        Self { mistake, values, options, policies, replaced_rows, target, has_committed: Cell::new(false) }
     }
 
     pub fn has_committed(&self) -> bool {
@@ -94,6 +98,7 @@ impl<'a> Reverter<'a> {
             return self.revert_together(&sessions[0], rows).await;
         }
         let (outcome, mut pending_rows) = (RefCell::new(Outcome::default()), collect_items(rows.iter().copied()));
+        pending_rows.retain(|index| !self.replaced_rows.contains(index));
         loop {
             self.revert_batches(sessions, &pending_rows, &outcome).await?;
             let previous_count = pending_rows.len();
@@ -106,6 +111,8 @@ impl<'a> Reverter<'a> {
         }
         // The remaining rows can need each other, as after a cascaded change of keys.
         let mut outcome = outcome.into_inner();
+        pending_rows.extend(self.replaced_rows.iter().copied());
+        self.mistake.sort_for_reversal(&mut pending_rows);
         outcome.notes.extend(self.revert_together(&sessions[0], &pending_rows).await?.notes);
         Ok(outcome)
     }

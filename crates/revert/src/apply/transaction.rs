@@ -96,8 +96,11 @@ impl Reverter<'_> {
             self.mistake.follow_chains(session.flush_wal().await?).await?;
         }
         let (mut oids, mut routing_roots) = (BTreeSet::new(), BTreeSet::new());
-        for chain in rows.iter().map(|&index| self.mistake.get_chain(index)) {
+        let mut exclusive_roots = BTreeSet::new();
+        for index in rows {
+            let chain = self.mistake.get_chain(*index);
             let root = self.mistake.get_root_table(&chain).oid;
+            exclusive_roots.extend(self.replaced_rows.contains(index).then_some(root));
             oids.extend(
                 [chain.before, chain.after].iter().flatten().map(|version| version.location.table).chain([root]),
             );
@@ -127,6 +130,7 @@ impl Reverter<'_> {
             }
             let mode = match locking {
                 Locking::Tables => "EXCLUSIVE",
+                _ if exclusive_roots.contains(&table.root) => "EXCLUSIVE",
                 Locking::Batch if table.key_checks.iter().any(|check| check.role == KeyRole::DeferrableUnique) => {
                     "SHARE ROW EXCLUSIVE"
                 }

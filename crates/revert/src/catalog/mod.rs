@@ -125,6 +125,11 @@ impl Table {
         check.columns.iter().map(find_value).collect()
     }
 
+    /// It is empty for a table without a primary key.
+    pub fn extract_primary_key(&self, row: Row) -> Row {
+        self.columns.iter().zip(row).filter(|(column, _)| column.is_key).map(|(_, value)| value).collect()
+    }
+
     pub fn name_values(&self, row: Row) -> NamedValues {
         self.columns.iter().map(|column| column.name.clone()).zip(row).collect()
     }
@@ -155,6 +160,7 @@ pub async fn load_tables_of_files(session: &Session, file_numbers: &[u32]) -> Sq
 /// A table whose changes are not in the WAL.
 #[derive(Deserialize)]
 pub struct UnloggedTable {
+    pub oid: Oid,
     pub name: String,
     pub lineage: Vec<Oid>,
     /// `history` lists a partition under its root's name.
@@ -163,7 +169,7 @@ pub struct UnloggedTable {
 
 pub async fn list_unlogged_tables(session: &Session) -> SqlResult<Vec<UnloggedTable>> {
     let query = "SELECT json_build_object('name', c.oid::regclass::text, 'listed_name', nspname || '.' || r.relname, \
-            'lineage', ARRAY[c.oid, r.oid]::int8[])::text \
+            'oid', c.oid::int8, 'lineage', ARRAY[c.oid, r.oid]::int8[])::text \
         FROM pg_class c JOIN pg_class r ON r.oid = coalesce(pg_partition_root(c.oid)::oid, c.oid) \
             JOIN pg_namespace n ON n.oid = r.relnamespace \
         WHERE c.relkind = 'f' OR c.relkind = 'r' AND (c.relpersistence = 'u' \

@@ -183,6 +183,10 @@ impl Plan {
         let is_other_relation =
             |entry: &&Entry| !self.is_staged(entry) && entry.has_kind(&["TABLE", "INDEX", "CONSTRAINT"]);
         let other_relations = HashSet::<_>::from_iter(entries.iter().filter(is_other_relation).map(|entry| entry.id));
+        // A copy's foreign key would block the deletes of the table that it refers to, or lose rows by their cascade.
+        let foreign_keys = HashSet::<_>::from_iter(
+            entries.iter().filter(|entry| entry.has_kind(&["FK CONSTRAINT"])).map(|entry| entry.id),
+        );
         for entry in entries {
             if unchanged.contains(&(&entry.object, &entry.definition))
                 || entry.has_kind(&["SCHEMA"])
@@ -193,9 +197,10 @@ impl Plan {
             let joins_other_table = entry.has_kind(&["TABLE ATTACH", "INDEX ATTACH"])
                 && entry.dependencies.iter().any(|id| other_relations.contains(id));
             let is_external = !self.is_staged(&entry) || joins_other_table || entry.has_kind(&["PUBLICATION TABLE"]);
+            let needs_foreign_key = entry.dependencies.iter().chain([&entry.id]).any(|id| foreign_keys.contains(id));
             if remaining_objects.contains(&entry.object) {
                 self.altered_objects.push(self.describe_entry(&entry));
-            } else if is_external && is_copy {
+            } else if is_copy && (is_external || needs_foreign_key) {
                 let description = (!entry.has_kind(&["ACL", "COMMENT"])).then(|| self.describe_entry(&entry));
                 self.omitted_objects.extend(description);
             } else if is_external {

@@ -11,6 +11,7 @@ use super::archive::Entry;
 use super::plan::{Plan, Table, dump_schema, load_tables};
 use super::publication::Marker;
 use super::{DEFAULT_JOB_COUNT, Restorer, open_live_session, truncation};
+use crate::catalog::list_unlogged_tables;
 use crate::reversal::revert_each_row;
 use crate::session::{Session, SqlResult};
 use crate::wal::{Files, find_commits};
@@ -52,7 +53,8 @@ pub async fn run_table_reversal(context: &JobContext, task: RevertTask) -> Resul
     if task.transactions.xids.len() != 1 {
         return Err(build_refusal("its reversal takes one XID"));
     }
-    let (commits, Files { written: files, .. }) = find_commits(&context.host.log, &task.transactions).await?;
+    let (commits, Files { written: files, unlogged_tables, .. }) =
+        find_commits(&context.host.log, &task.transactions).await?;
     let (commit, database) = (&commits[0], crate::mistake::find_database(&files)?);
     let [before, after] = [commit.record_start_lsn, commit.record_end_lsn].map(|lsn| context.open_snapshot(lsn));
     let (source, later) =
@@ -63,6 +65,9 @@ pub async fn run_table_reversal(context: &JobContext, task: RevertTask) -> Resul
     let catalog_files: Vec<u32> = source.query_json(query, &[]).await?;
     if files.iter().any(|file| !catalog_files.contains(&file.number)) {
         return Err(build_refusal("the transaction also wrote rows"));
+    }
+    if let Some(table) = list_unlogged_tables(&later).await?.iter().find(|table| unlogged_tables.contains(&table.oid)) {
+        return Err(build_refusal(&format!("the transaction also wrote rows of {}", table.name)));
     }
     let (old_files, new_files) = tokio::try_join!(list_table_files(&source), list_table_files(&later))?;
     let changed_tables = old_files.iter().filter(|(oid, file)| new_files.get(oid) != Some(file)).map(|(&oid, _)| oid);
