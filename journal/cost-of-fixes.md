@@ -74,3 +74,27 @@ the peak 16–18 s after the load instead of 23–26 s.
 
 The ranges of swaps and restores at 12,000 TPS overlap, apart from the p99 of writes around a restore. No client saw an error or a
 disconnect. The runs did not verify the orders, and ended 1 s after the outage, so they do not show the catching up.
+
+## The redesigns of the log's connections, compaction and the page path
+
+Three alternating runs on an otherwise idle 32-core machine, of `release-comparison.sh` and of `restore.sh` with 3 GB, 5,000 reads a second,
+12,000 TPS, TLS and 0.5 ms round trips. They measure all changes together.
+
+||7bc6534|6d87b5e|
+|---|---|---|
+|Time for which the virtual CPUs waited for the host, s|4, 4, 195|2, 157, 5|
+|Peak TPS|33,145, 34,831, 27,787|37,417, 37,276, 32,935|
+|Worst second of each run's three swaps at 12,000 TPS, %|97.9, 98.1, 94.5|96.8, 93.6, 97.5|
+|Worst second with 1,000 connections, %|97.0, 96.5, 95.9|96.9, 96.0, 95.2|
+|Their longest transaction, ms|105, 95, 110|104, 131, 182|
+|Restore: reads at full speed, s|6.39, 2.26, 3.45|1.92, 2.93, 1.80|
+|Loading about 425,000 hot pages, s|6.7, 2.7, 3.6|2.3, 3.1, 2.0|
+|Worst second of reads, %|65.7, 61.3, 49.3|76.0, 46.3, 70.8|
+|The parent's worst second, %|63.7, 70.0, 52.7|62.1, 39.6, 64.2|
+
+The peak was higher in each pair. The restore was faster in the two pairs in which the new build had its CPUs. No client saw an error, and the
+restore runs verified all orders.
+
+The parent's dip is as deep with both builds, so the guess that warming's higher priority on the page servers would cause one is not
+confirmed. Its cause is not isolated. The parent, the warming server, the page servers and the link emulator share these cores, and
+the warming's 2–3 GB and the parent's commits pass through the same emulator.
