@@ -151,7 +151,7 @@ pub async fn regulate_writer(
             Some((limit?, describe_cause(node, shard)))
         });
         let (bytes_per_second, cause) = limits.chain(archive_limit).min().unzip();
-        writer.get_rate_limit().set_limit(bytes_per_second);
+        writer.set_rate_limit(bytes_per_second);
         match &cause {
             Some(cause) if !is_limited => tracing::warn!(bytes_per_second, cause, "limiting the WAL rate"),
             None if is_limited => tracing::info!("the WAL rate is no longer limited"),

@@ -187,8 +187,11 @@ impl WalWriter {
         self.log_writer.get_incarnation()
     }
 
-    pub fn get_rate_limit(&self) -> &RateLimit {
-        &self.rate_limit
+    pub fn set_rate_limit(&self, bytes_per_second: Option<u64>) {
+        self.rate_limit.set_limit(bytes_per_second);
+        if let Some(server) = &self.observer.progress.lock().server {
+            server.set_wal_rate_limit(bytes_per_second);
+        }
     }
 
     pub fn get_committed_position(&self) -> LogPosition {

@@ -71,6 +71,7 @@ pub use server::{ServerConfig, SharedServer};
 pub use settings::{EARLY_RELEASE_SETTING, ENFORCED_SETTINGS, PIPELINED_COMMIT_SETTING};
 pub use slot_log::{SlotChange, SlotLog};
 pub use unlogged::{FLUSH_UNLOGGED_SQL, STAGING_DIRECTORY, UnloggedState, format_staged_name};
+pub use wal::WalBatches;
 pub use wal_service::{
     ARCHIVE_REQUEST, ARCHIVER_VARIABLE, WAL_SERVICE_PORT, call_wal_service, encode_wal_service_reply,
 };

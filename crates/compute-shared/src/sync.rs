@@ -6,12 +6,18 @@ use std::time::Duration;
 
 use branchline_types::{Error, Lsn, Result};
 use rustix::thread::futex::{self, Flags, Timespec};
+use rustix::time::{ClockId, clock_gettime};
 use zerocopy::FromBytes;
 
 /// The longest sleep. A waiter then checks whether the server was closed, as the process that it awaits may be dead.
 pub(crate) const POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// About the duration of one page copy, which is what the holder of a lock usually does.
 const MAX_LOCK_SPINS: u32 = 100;
+
+/// Returns the clock of futex deadlines, which all processes share.
+pub(crate) fn read_monotonic_clock() -> Duration {
+    clock_gettime(ClockId::Monotonic).try_into().expect("the monotonic clock is not negative")
+}
 
 fn sleep_while_equal(word: &AtomicU32, value: u32) {
     let timeout = Timespec { tv_sec: 0, tv_nsec: POLL_INTERVAL.subsec_nanos().into() };

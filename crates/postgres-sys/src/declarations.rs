@@ -396,6 +396,12 @@ declare_postgres_interface! {
         TRIGGER_DATA_SIZE = "sizeof(TriggerData)";
         TRIGGER_SIZE = "sizeof(Trigger)";
         TUPLE_HEADER_POINTER_OFFSET = "offsetof(HeapTupleData, t_data)";
+        TUPLE_DELETE_METHOD_OFFSET = "offsetof(TableAmRoutine, tuple_delete)";
+        TUPLE_INSERT_METHOD_OFFSET = "offsetof(TableAmRoutine, tuple_insert)";
+        TUPLE_INSERT_SPECULATIVE_METHOD_OFFSET = "offsetof(TableAmRoutine, tuple_insert_speculative)";
+        TUPLE_LOCK_METHOD_OFFSET = "offsetof(TableAmRoutine, tuple_lock)";
+        TUPLE_MULTI_INSERT_METHOD_OFFSET = "offsetof(TableAmRoutine, multi_insert)";
+        TUPLE_UPDATE_METHOD_OFFSET = "offsetof(TableAmRoutine, tuple_update)";
         VISIBILITY_METHOD_OFFSET = "offsetof(TableAmRoutine, tuple_satisfies_snapshot)";
         WORKER_LIBRARY_OFFSET = "offsetof(BackgroundWorker, bgw_library_name)";
         WORKER_NAME_OFFSET = "offsetof(BackgroundWorker, bgw_name)";
@@ -538,6 +544,7 @@ declare_postgres_interface! {
         SockAddr { salen: u32 }
         StringInfoData { data: *mut c_char, len: c_int }
         SysScanDescData {}
+        TableAmRoutine {}
         TransactionStmt { kind: TransactionStmtKind, savepoint_name: *mut c_char }
         TransamVariablesData { oldestXid: TransactionId }
         Trigger { tgoid: Oid, tgfoid: Oid }
@@ -549,6 +556,7 @@ declare_postgres_interface! {
         TupleTableSlot { tts_nvalid: AttrNumber, tts_isnull: *mut bool }
         TypeCacheEntry { type_id: Oid, btree_opf: Oid, hash_opf: Oid }
         VariableSetStmt { name: *mut c_char }
+        WalUsage { wal_bytes: u64 }
         config_generic {
             name: *const c_char, flags: c_int, source: GucSource, reset_source: GucSource, vartype: c_uint,
             scontext: GucContext, srole: Oid, stack: *mut GucStack
@@ -652,6 +660,7 @@ declare_postgres_interface! {
         TransactionTimeout: c_int;
         TransamVariables: *mut TransamVariablesData;
         UnBlockSig: sigset_t;
+        WalWriterFlushAfter: c_int;
         XactDeferrable: bool;
         XactIsoLevel: c_int;
         XactLastCommitEnd: XLogRecPtr;
@@ -671,6 +680,7 @@ declare_postgres_interface! {
         my_wait_event_info: *mut u32;
         needs_fmgr_hook: needs_fmgr_hook_type;
         object_access_hook: object_access_hook_type;
+        pgWalUsage: WalUsage;
         pgstat_track_counts: bool;
         planner_hook: planner_hook_type;
         proc_exit_inprogress: bool;
@@ -747,6 +757,7 @@ declare_postgres_interface! {
         fn GetCurrentTransactionStartTimestamp() -> TimestampTz;
         fn GetFakeLSNForUnloggedRel() -> XLogRecPtr;
         fn GetFlushRecPtr(timeline: *mut TimeLineID) -> XLogRecPtr;
+        fn GetHeapamTableAmRoutine() -> *const TableAmRoutine;
         fn GetRecordedFreeSpace(relation: *mut RelationData, block: BlockNumber) -> usize;
         fn GetRedoRecPtr() -> XLogRecPtr;
         fn GetRunningTransactionData() -> *mut RunningTransactionsData;

@@ -344,6 +344,12 @@ pub const TABLE_PAGE_COUNT_OFFSET: usize = 96;
 pub const TRIGGER_DATA_SIZE: usize = 80;
 pub const TRIGGER_SIZE: usize = 88;
 pub const TUPLE_HEADER_POINTER_OFFSET: usize = 16;
+pub const TUPLE_DELETE_METHOD_OFFSET: usize = 192;
+pub const TUPLE_INSERT_METHOD_OFFSET: usize = 160;
+pub const TUPLE_INSERT_SPECULATIVE_METHOD_OFFSET: usize = 168;
+pub const TUPLE_LOCK_METHOD_OFFSET: usize = 208;
+pub const TUPLE_MULTI_INSERT_METHOD_OFFSET: usize = 184;
+pub const TUPLE_UPDATE_METHOD_OFFSET: usize = 200;
 pub const VISIBILITY_METHOD_OFFSET: usize = 144;
 pub const WORKER_LIBRARY_OFFSET: usize = 204;
 pub const WORKER_NAME_OFFSET: usize = 0;
@@ -739,6 +745,10 @@ impl TypeCacheEntry {
 
 impl VariableSetStmt {
     pub const name: Field<Self, *mut c_char> = Field::new(8);
+}
+
+impl WalUsage {
+    pub const wal_bytes: Field<Self, u64> = Field::new(16);
 }
 
 impl config_generic {

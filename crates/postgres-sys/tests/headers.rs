@@ -11,7 +11,7 @@ use tempfile::TempDir;
 const HEADERS: &str = "postgres.h access/genam.h access/relscan.h access/table.h catalog/namespace.h catalog/pg_depend.h utils/inval.h \
     catalog/pg_attrdef.h catalog/pg_constraint.h catalog/pg_enum.h catalog/pg_inherits.h catalog/pg_language.h catalog/pg_namespace.h catalog/pg_proc.h commands/async.h commands/prepare.h commands/sequence.h \
     libpq/libpq.h parser/analyze.h parser/parse_type.h parser/parser.h replication/origin.h utils/builtins.h utils/snapmgr.h \
-    utils/syscache.h utils/timeout.h postmaster/postmaster.h replication/logicalworker.h \
+    utils/syscache.h utils/timeout.h postmaster/postmaster.h postmaster/walwriter.h replication/logicalworker.h \
     replication/slot.h replication/syncrep.h storage/proc.h utils/guc_hooks.h \
     catalog/pg_sequence.h jit/jit.h storage/lmgr.h utils/builtins.h utils/fmgrtab.h utils/syscache.h \
     access/xact.h access/xlog.h access/xlog_internal.h access/xloginsert.h \

@@ -17,9 +17,9 @@ use crate::postgres::{borrow_text, sys};
 use crate::release::{self, catalog_changes, large_objects};
 use crate::server::find_server;
 use crate::{
-    advisory_locks, commit, commit_exposure, database_copy, dependency_changes, direct_reads, early_release,
-    error_reports, explicit_flush, history, index_prefetch, init_forks, login_origin, outcome, pipeline, read_only,
-    replication_commands, replies, reply_filter, restore_confinement, restrictions, reversal_markers, route,
+    advisory_locks, bulk_writes, commit, commit_exposure, database_copy, dependency_changes, direct_reads,
+    early_release, error_reports, explicit_flush, history, index_prefetch, init_forks, login_origin, outcome, pipeline,
+    read_only, replication_commands, replies, reply_filter, restore_confinement, restrictions, reversal_markers, route,
     scheduled_jobs, sequences, session_state, setval, slots, statement_start, tasks, time_barrier, token_confinement,
 };
 
@@ -61,6 +61,7 @@ pub fn install_hooks() -> Result<()> {
         explicit_flush::install_hooks()?;
         reversal_markers::install_hooks()?;
         index_prefetch::install_hooks()?;
+        bulk_writes::install_hooks()?;
         pipeline::configure_mode();
         early_release::install_hooks()?;
         token_confinement::read_owner_role();
@@ -229,6 +230,7 @@ extern "C" fn handle_transaction_event(event: sys::XactEvent, _: *mut c_void) {
     // Its wait must precede the commit's first step.
     catalog_changes::handle_transaction_event(event);
     commit::handle_transaction_event(event);
+    bulk_writes::handle_transaction_event(event);
     index_prefetch::handle_transaction_event(event);
     replication_commands::enable_slot_messages(event);
     advisory_locks::handle_transaction_event(event);

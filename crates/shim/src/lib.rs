@@ -25,6 +25,7 @@ mod advisory_locks;
 mod agent_login;
 mod agent_slots;
 mod backend;
+mod bulk_writes;
 mod catalog_scan;
 mod client_address;
 mod commit;

@@ -6,12 +6,13 @@
 use std::num::NonZeroU32;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::{AtomicU32, AtomicU64};
+use std::time::Duration;
 
 use branchline_types::Lsn;
-use rustix::thread::futex::{self, Flags};
+use rustix::thread::futex::{self, Flags, Timespec};
 use zerocopy::FromBytes;
 
-use crate::sync::AtomicLsn;
+use crate::sync::{AtomicLsn, read_monotonic_clock};
 
 /// One for each bit of a futex mask.
 const GROUP_COUNT: usize = u32::BITS as usize;
@@ -56,11 +57,12 @@ impl CommitWaiters {
         }
     }
 
-    /// Returns false once `is_abandoned`. It sleeps without a timeout, so whoever causes that wakes every group.
+    /// Returns false once `is_abandoned`. Without a `poll_interval`, whoever causes that must wake every group.
     pub fn wait_for_commit(
         &self,
         lsn: Lsn,
         get_batch_number: impl Fn() -> u32,
+        poll_interval: Option<Duration>,
         is_abandoned: impl Fn() -> bool,
     ) -> bool {
         while self.committed_lsn.get_lsn() < lsn {
@@ -71,8 +73,10 @@ impl CommitWaiters {
                     return false;
                 }
                 let mask = NonZeroU32::new(1 << index).expect("one bit is set");
-                // A changed sequence and a signal both mean that the loop checks again.
-                let _ = futex::wait_bitset(&self.sequence, Flags::empty(), sequence, None, mask);
+                let deadline = poll_interval.map(|interval| read_monotonic_clock() + interval);
+                let deadline = deadline.map(|time| Timespec::try_from(time).expect("the uptime fits a timespec"));
+                // A changed sequence, a signal and the deadline all mean that the loop checks again.
+                let _ = futex::wait_bitset(&self.sequence, Flags::empty(), sequence, deadline.as_ref(), mask);
             }
         }
         true

@@ -60,8 +60,9 @@ impl SharedServer {
             batch_number
         };
         let is_requested = || slot.requested_xid.load(SeqCst) == xid;
-        let is_committed =
-            ring.waiters.wait_for_commit(commit_lsn, register_batch, || is_requested() || self.is_log_abandoned());
+        let is_committed = ring
+            .waiters
+            .wait_for_commit(commit_lsn, register_batch, None, || is_requested() || self.is_log_abandoned());
         !is_committed && !self.is_log_abandoned()
     }
 

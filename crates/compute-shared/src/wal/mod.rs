@@ -8,6 +8,7 @@
 //! The byte at an LSN is stored at that LSN modulo the ring's size. The producer is whichever process holds
 //! PostgreSQL's `WALWriteLock`, and the consumer is one thread of the agent.
 
+mod bulk_writes;
 mod capture;
 mod commit_waiters;
 mod early_release;
@@ -22,6 +23,7 @@ use std::sync::atomic::{AtomicU32, AtomicU64};
 use branchline_types::{LogPosition, Lsn, Result};
 use zerocopy::FromBytes;
 
+pub use self::bulk_writes::WalBatches;
 use self::commit_waiters::CommitWaiters;
 use crate::SharedServer;
 use crate::server::Header;
@@ -58,6 +60,7 @@ pub(crate) struct WalRing {
     has_user_standbys: AtomicU32,
     consumer: Consumer,
     waiters: CommitWaiters,
+    contention: bulk_writes::WalContention,
     early_release: early_release::EarlyReleaseState,
     capture: capture::CaptureState,
     words: [AtomicU64; RING_BYTES as usize / 8],
@@ -195,7 +198,8 @@ impl SharedServer {
 
     pub fn wait_for_commit(&self, lsn: Lsn) -> Result<()> {
         let Header { closed, wal: WalRing { consumer, waiters, .. }, .. } = self.get_header();
-        let is_committed = waiters.wait_for_commit(lsn, || consumer.get_batch_number(lsn), || self.is_log_abandoned());
+        let is_committed =
+            waiters.wait_for_commit(lsn, || consumer.get_batch_number(lsn), None, || self.is_log_abandoned());
         if is_committed { Ok(()) } else { closed.check_open() }
     }
 

@@ -100,6 +100,21 @@ pub const fn parse_symbol(name: &'static str) -> &'static CStr {
     symbol
 }
 
+/// Replaces a function in an access method's table.
+///
+/// # Safety
+/// `address` is that of a pointer to the intercepted function, in a memory page that holds only read-only data.
+pub unsafe fn intercept_method(address: usize, interception: &Interception) -> io::Result<()> {
+    let entry = std::ptr::with_exposed_provenance_mut::<usize>(address);
+    // SAFETY: the caller guarantees it.
+    unsafe {
+        interception.original_address.store(entry.read(), Relaxed);
+        change_read_only_data(address..address + size_of::<usize>(), || {
+            entry.write_volatile(interception.wrapper as usize)
+        })
+    }
+}
+
 /// Runs `change` while `addresses` are writable.
 ///
 /// # Safety
