@@ -19,6 +19,19 @@ one slot. In one profile MinIO and etcd took 17% of the CPU. One case timed out,
 runs alone. The pool was then cut to 20 for slack, and was not timed again. Not tried: a shared object store, a cached `initdb`, and
 unoptimized test builds of the controller and the agent.
 
+## CPU time of each test
+
+`perf stat` around each test also counts its cluster's processes. On a busy machine, after idle nodes had stopped most of their polling:
+
+|Sample|Elapsed|CPU|
+|---|---|---|
+|460 fault cases|170 minutes|121 minutes|
+|105 Rust cluster tests, with the heaviest|27 minutes|39 minutes|
+
+So a fault case needs 0.7 cores, and the pool grew to 28. The longest test, `page_servers_survive_deep_ancestry`, spent nearly half of its time
+in deletions that waited for metadata backups. It now deletes in the background, and took 405 s instead of 1,178 s.
+1,749 tests then took 18 minutes, and `.ci/run` took 25 with the dependencies already built, beside two other builds.
+
 ## Earlier changes
 
 Every figure below is from one run
