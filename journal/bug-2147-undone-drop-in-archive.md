@@ -32,4 +32,4 @@ connections. A base backup of the branch has the database, so `restore` asks for
 **Cost.** One page of WAL in such a start.
 
 **Tests.** `archive_has_database_that_survives_crash_in_its_drop`. `archive_has_database_after_restore_just_before_commit_of_its_drop` shows
-the rest, which [docs/guarantees.md](../docs/guarantees.md#assumptions) lists as an assumption.
+the rest, which is a [known issue](../docs/known-issues.md).

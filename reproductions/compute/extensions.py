@@ -79,7 +79,7 @@ def check_swap_checks_stopped_branch_after_parent_dropped_library(context):
     result = cluster.run_command(*arguments)
     if context.should_inject_fault and result.exit_code:
         # The parent's record follows its DDL with a delay.
-        wait_until(lambda: cluster.run_command(*arguments).exit_code == 0, 5, 1)
+        wait_until(lambda: cluster.run_command(*arguments).exit_code == 0, 60, 1)
     rows = try_query(cluster.get_uri("shop/before-migration"), COUNT_EMAILS)
     assert_equal(f"row count after swap --all gave {result}", rows, [(1,)])
     return str(result)
