@@ -28,9 +28,10 @@ pub async fn list_servers(controller: &Controller, databases: &DatabaseNames) ->
         for assigned in compute.get_servers() {
             let spec = assigned.get_spec();
             let (pid, version, started_at) = match states.get(&spec.id) {
-                Some(ComputeState::Running { pid, postgres_version, started_at, .. }) => {
-                    (Some(*pid), Some(postgres_version), Some(*started_at))
-                }
+                Some(
+                    ComputeState::Running { pid, postgres_version, started_at, .. }
+                    | ComputeState::Replica { pid, postgres_version, started_at, .. },
+                ) => (Some(*pid), Some(postgres_version), Some(*started_at)),
                 Some(ComputeState::Standby { pid, postgres_version, .. }) => (Some(*pid), Some(postgres_version), None),
                 _ => (None, None, None),
             };
@@ -41,6 +42,7 @@ pub async fn list_servers(controller: &Controller, databases: &DatabaseNames) ->
                     AssignedServer::Primary { .. } => ServerRole::Primary,
                     AssignedServer::Replacement(_) => ServerRole::Replacement,
                     AssignedServer::Standby { .. } => ServerRole::Standby,
+                    AssignedServer::Replica(_) => ServerRole::Replica,
                 },
                 node: spec.node.to_string(),
                 pid,

@@ -21,6 +21,7 @@ pub enum ServerRole {
     Primary,
     Replacement,
     Standby,
+    Replica,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]

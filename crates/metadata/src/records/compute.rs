@@ -30,6 +30,17 @@ pub struct Replacement {
     pub cause: String,
 }
 
+/// A hot standby that serves the clients of one read-only endpoint.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Replica {
+    pub spec: ComputeSpec,
+    pub endpoint: String,
+    /// `None` means the size of the primary's cache.
+    pub cache_bytes: Option<u64>,
+    /// Gateways move their connections to other servers. The replica serves until they have left, or until this time.
+    pub retirement_deadline: Option<Timestamp>,
+}
+
 /// A server of a branch, by its role.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(tag = "role", rename_all = "snake_case")]
@@ -43,11 +54,15 @@ pub enum AssignedServer {
     Standby {
         spec: ComputeSpec,
     },
+    Replica(Replica),
 }
 
 impl AssignedServer {
     pub fn get_spec(&self) -> &ComputeSpec {
-        let (Self::Primary { spec } | Self::Replacement(Replacement { spec, .. }) | Self::Standby { spec }) = self;
+        let (Self::Primary { spec }
+        | Self::Replacement(Replacement { spec, .. })
+        | Self::Standby { spec }
+        | Self::Replica(Replica { spec, .. })) = self;
         spec
     }
 
@@ -107,6 +122,13 @@ impl ComputeRecord {
         })
     }
 
+    pub fn iterate_replicas(&self) -> impl Iterator<Item = &Replica> {
+        self.servers.iter().filter_map(|server| match server {
+            AssignedServer::Replica(replica) => Some(replica),
+            _ => None,
+        })
+    }
+
     /// Returns a copy with another primary. It lacks the replacement, and any standby on the node of `primary`.
     #[must_use]
     pub fn with_primary(&self, primary: ComputeSpec) -> Self {
@@ -114,6 +136,7 @@ impl ComputeRecord {
         record.servers.retain(|server| match server {
             AssignedServer::Primary { .. } | AssignedServer::Replacement(_) => false,
             AssignedServer::Standby { spec } => spec.node != primary.node,
+            AssignedServer::Replica(replica) => replica.spec.id != primary.id,
         });
         record.servers.insert(0, AssignedServer::Primary { spec: primary });
         record
@@ -132,6 +155,14 @@ impl ComputeRecord {
         let mut record = self.clone();
         record.servers.retain(|server| !matches!(server, AssignedServer::Standby { .. }));
         record.servers.extend(standby.map(|spec| AssignedServer::Standby { spec }));
+        record
+    }
+
+    #[must_use]
+    pub fn with_replicas(&self, replicas: impl IntoIterator<Item = Replica>) -> Self {
+        let mut record = self.clone();
+        record.servers.retain(|server| !matches!(server, AssignedServer::Replica(_)));
+        record.servers.extend(replicas.into_iter().map(AssignedServer::Replica));
         record
     }
 }
@@ -166,6 +197,8 @@ pub enum ComputeState {
         #[serde(default)]
         emptied_unlogged_relation_count: usize,
     },
+    /// The postmaster with process ID `pid` replays the log, and accepts its endpoint's connections at `address`.
+    Replica { address: String, pid: u32, started_at: Timestamp, postgres_version: String },
     /// The server has lost its lease, and serves nothing until it regains it.
     WithoutLease,
     /// The last start failed. The agent keeps trying.
@@ -181,7 +214,7 @@ impl ComputeState {
         match self {
             Self::WithoutLease => Some("the server cannot reach a quorum of log servers"),
             Self::Failed { message } => Some(message),
-            Self::Starting | Self::Standby { .. } | Self::Running { .. } => None,
+            Self::Starting | Self::Standby { .. } | Self::Running { .. } | Self::Replica { .. } => None,
         }
     }
 }

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use branchline_types::{BranchId, DatabaseId, Error, Lsn, Secret, Timestamp};
+use branchline_types::{BranchId, ComputeId, DatabaseId, Error, Lsn, Secret, Timestamp};
 use serde::{Deserialize, Serialize};
 
 use crate::define_record;
@@ -150,6 +150,32 @@ impl EndpointRecord {
         if let Some(Transfer::Pending(transfer)) = &self.transfer { Some(transfer) } else { None }
     }
 }
+
+/// The replicas that a read-only endpoint should have. It is apart from the `EndpointRecord`, whose revision is the
+/// precondition of a move's steps.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReplicaSetRecord {
+    pub database: DatabaseId,
+    pub endpoint: String,
+    pub replica_count: usize,
+    /// Of each replica. `None` means the size of the primary's cache.
+    pub cache_bytes: Option<u64>,
+    /// The replicas that the latest `swap --all` replaces.
+    pub outdated_replicas: Vec<ComputeId>,
+}
+define_record!(ReplicaSetRecord, "replica-sets", (DatabaseId, String), |set| (set.database, set.endpoint.clone()));
+
+/// The last route of a deleted endpoint. Servers fence routes by name, so a new endpoint of that name continues its versions.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct DeletedEndpointRecord {
+    pub name: String,
+    pub branch: BranchId,
+    pub version: u64,
+}
+define_record!(DeletedEndpointRecord, "deleted-endpoints", (DatabaseId, String), |endpoint| (
+    endpoint.branch.get_database(),
+    endpoint.name.clone()
+));
 
 /// The state of carrying logins and sequences over to a read-write endpoint's new branch.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

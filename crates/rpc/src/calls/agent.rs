@@ -239,6 +239,27 @@ pub struct WarmingProgress {
     pub is_complete: bool,
 }
 
+/// Returns `Unavailable` unless the compute is a replica that serves.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct GetReplicaStatus {
+    pub compute: ComputeId,
+}
+define_call!(GetReplicaStatus => ReplicaStatus);
+
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct ReplicaStatus {
+    /// The committed WAL that the replica knows of, and has not replayed.
+    pub lag_bytes: u64,
+    /// How long a request that arrived with this call waited for its read index and for replay. `None` means longer than
+    /// `GetReplicaStatus::WAIT_TIMEOUT`.
+    pub wait: Option<Duration>,
+    pub client_count: usize,
+}
+
+impl GetReplicaStatus {
+    pub const WAIT_TIMEOUT: Duration = Duration::from_millis(500);
+}
+
 /// A primary's proof that it has stopped, with what its successor needs to continue.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct EncodedHandover(pub String);
