@@ -6,7 +6,7 @@ use std::time::Duration;
 use branchline_log::LogClient;
 use branchline_metadata::records::{
     BranchRecord, ComputeRecord, ComputeStatusRecord, DatabaseRecord, DependencyTables, EndpointRecord, EventRecord,
-    NodeRecord, ShardMapRecord, WritesPeriodRecord,
+    NodeRecord, ReplicaSetRecord, ShardMapRecord, WritesPeriodRecord,
 };
 use branchline_metadata::{BackupProgress, Metadata, TableCache};
 use branchline_node::NodeContext;
@@ -52,6 +52,7 @@ pub struct Controller {
     pub databases: TableCache<DatabaseRecord>,
     pub branches: TableCache<BranchRecord>,
     pub endpoints: TableCache<EndpointRecord>,
+    pub replica_sets: TableCache<ReplicaSetRecord>,
     pub writes_periods: TableCache<WritesPeriodRecord>,
     pub computes: TableCache<ComputeRecord>,
     pub compute_statuses: TableCache<ComputeStatusRecord>,
@@ -80,6 +81,7 @@ impl Controller {
             databases: metadata.watch_table().await?,
             branches: metadata.watch_table().await?,
             endpoints: metadata.watch_table().await?,
+            replica_sets: metadata.watch_table().await?,
             writes_periods: metadata.watch_table().await?,
             computes: metadata.watch_table().await?,
             compute_statuses: metadata.watch_table().await?,

@@ -140,18 +140,6 @@ impl PendingDatabase {
         let creation =
             creation.ok_or_else(|| Error::unavailable(format!("the creation of database {name} timed out")))?;
         let history_start = self.database.history_start.max(start.commit_time);
-        let build_endpoint = |name: &str, is_read_only| EndpointRecord {
-            name: name.into(),
-            branch: self.root,
-            is_read_only,
-            version: 1,
-            unfenced_branches: Vec::new(),
-            read_only_branches: Vec::new(),
-            last_move_version: 0,
-            commit_deadline: None,
-            must_disable_subscriptions: false,
-            transfer: None,
-        };
         Ok(Transaction::new()
             .require_unchanged(&creation)
             .require_absent::<DatabaseNameRecord>(name)
@@ -159,8 +147,8 @@ impl PendingDatabase {
             .put_record(&DatabaseRecord { is_ready: true, history_start, ..self.database.clone() })
             .put_record(&DatabaseNameRecord { name: name.clone(), id })
             .put_record(&BranchNameRecord { name: MAIN_BRANCH.into(), id: self.root })
-            .put_record(&build_endpoint(branchline_gateway::WRITES_ENDPOINT, false))
-            .put_record(&build_endpoint("reads", true)))
+            .put_record(&EndpointRecord::new(branchline_gateway::WRITES_ENDPOINT, self.root, false))
+            .put_record(&EndpointRecord::new(crate::following_endpoints::READS_ENDPOINT, self.root, true)))
     }
 }
 
@@ -255,6 +243,8 @@ pub fn build_deletion(database: DatabaseId, now: Timestamp) -> Transaction {
         .delete_records::<HorizonAdvanceRecord>(&database)
         .delete_records::<BranchNameRecord>(&database)
         .delete_records::<EndpointRecord>(&database)
+        .delete_records::<DeletedEndpointRecord>(&database)
+        .delete_records::<ReplicaSetRecord>(&database)
         .delete_records::<WritesPeriodRecord>(&database)
         .delete_records::<ShardMapRecord>(&database)
         .delete_records::<ArchivingRecord>(&database)

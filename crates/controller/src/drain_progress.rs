@@ -33,6 +33,12 @@ pub async fn describe_agent_work(controller: &Controller, node: &NodeRecord) -> 
         Some(standby) if standby.node == node.name && compute.get_replacement().is_none() => {
             format!("the move of the standby of {}", format_branch(controller, compute.branch))
         }
+        _ if compute.get_primary().node != node.name && compute.get_replacement().is_none() => {
+            format!(
+                "the replacement of a replica of {}, and its open transactions",
+                format_branch(controller, compute.branch)
+            )
+        }
         _ => describe_swap(controller, compute, errors.get(&compute.branch)),
     };
     let mut items: Vec<_> = computes.iter().map(describe_compute).collect();

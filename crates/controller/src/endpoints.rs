@@ -28,6 +28,7 @@ use serde::de::IgnoredAny;
 use crate::api::{DivergedCommits, Endpoint, SetEndpoint, WRITES_BRANCH};
 use crate::controller::{Controller, retry_until_timeout};
 use crate::endpoint_transfer::{self, LoginPolicy};
+use crate::following_endpoints::{add_unfenced_moves, fence_followers, move_followers};
 use crate::names::find_endpoint;
 use crate::preconditions::{Preconditions, retry_while_fenced};
 use crate::records::ReplacedLoginsRecord;
@@ -189,6 +190,7 @@ async fn leave_lost_branch(
             .delete_record::<ComputeRecord>(&target.id);
         if !endpoint.is_read_only {
             transaction = scheduled_jobs::add_pause(controller, transaction, source.id).await?;
+            transaction = add_unfenced_moves(controller, transaction, source.id, target.id).await?;
         }
         let mut warning = format!(
             "branch {} forks from WAL that {} has lost, so its logins and sequences were not carried over",
@@ -263,7 +265,7 @@ async fn build_route_change(
         endpoint.read_only_branches.retain(|read_only| *read_only != branch.id);
         endpoint.commit_deadline = Some(controller.clock.get_time() + timeout.min(MAX_COMMIT_TIMEOUT));
     }
-    set_branch(&mut endpoint, branch.id);
+    endpoint.set_branch(branch.id);
     // A read-write endpoint's backends must log in after its transfer has replaced the logins.
     if endpoint.is_read_only && current.branch != branch.id {
         endpoint.last_move_version = endpoint.version;
@@ -309,15 +311,6 @@ fn build_move_event(
     EventRecord::new(&controller.branches, endpoint.branch, EventKind::Move, description, cause)
 }
 
-fn set_branch(endpoint: &mut EndpointRecord, branch: BranchId) {
-    if endpoint.branch != branch {
-        endpoint.unfenced_branches.push(endpoint.branch);
-        endpoint.unfenced_branches.retain(|unfenced| *unfenced != branch);
-        endpoint.branch = branch;
-        endpoint.version += 1;
-    }
-}
-
 async fn describe_diverged_commits(
     controller: &Controller,
     previous: BranchId,
@@ -346,9 +339,17 @@ pub async fn complete_route_change(controller: &Controller, endpoint: &Versioned
     }
     let fence_result = fence_previous_branches(controller, endpoint).await;
     let mut current = endpoint.clone();
+    let mut followers = Vec::new();
     if let Some(transfer) = endpoint.get_pending_transfer() {
         let outcome = run_transfer(controller, endpoint, transfer, &fence_result).await?;
         let is_reverted = matches!(outcome, Some(Transfer::Reverted(_)));
+        if !is_reverted {
+            followers = move_followers(controller, endpoint, transfer.source).await?;
+            // Only a forced move gets here without a fence of the source, and it must not wait for one.
+            if fence_result.is_ok() {
+                fence_followers(controller, &followers).await?;
+            }
+        }
         let close_period =
             async { if is_reverted { Ok(()) } else { writes_history::close_last_period(controller, endpoint).await } };
         // Otherwise the loss of etcd could return the endpoint to a branch that lacks the commits that follow.
@@ -382,7 +383,11 @@ pub async fn complete_route_change(controller: &Controller, endpoint: &Versioned
         }
         Ok(())
     };
-    controller.metadata.update_record(&(database, endpoint.name.clone()), clear_unfenced).await.map(drop)
+    controller.metadata.update_record(&(database, endpoint.name.clone()), clear_unfenced).await?;
+    for follower in &followers {
+        Box::pin(complete_route_change(controller, follower)).await?;
+    }
+    Ok(())
 }
 
 /// Returns the outcome that the first controller to finish has recorded, once nothing more can change the target.
@@ -424,7 +429,7 @@ async fn end_transfer(
         let mut ended = EndpointRecord { transfer: outcome.clone(), ..current.value.clone() };
         let mut transaction = Transaction::new().require_unchanged(&current);
         if let Some(Transfer::Reverted(error)) = &outcome {
-            set_branch(&mut ended, transfer.source);
+            ended.set_branch(transfer.source);
             let cause = format!("the previous move was reverted: {error}");
             transaction = transaction.put_record(&build_move_event(controller, current.branch, &ended, &cause));
             ended.read_only_branches.clone_from(&transfer.previous_read_only_branches);

@@ -9,6 +9,8 @@ const BUSY_START_COUNT: usize = 8;
 pub struct HostState {
     pub failure_domain: String,
     pub server_count: usize,
+    /// Those of its servers that the new one should not fail with.
+    pub peer_count: usize,
     /// Those of its servers that do not run yet.
     pub start_count: usize,
     /// Its disk, or its link to the object store, keeps failing.
@@ -22,10 +24,11 @@ pub struct HostState {
 
 impl HostState {
     /// The lowest is the best.
-    fn get_rank(&self, peer_domain: Option<&str>, counts_recent_fault: bool) -> impl Ord + use<> {
+    fn get_rank(&self, peer_domains: &[String], counts_recent_fault: bool) -> impl Ord + use<> {
         let has_recent_fault = self.has_recent_fault && counts_recent_fault;
         let defects = (self.has_lasting_fault, self.is_avoided, has_recent_fault, self.lacks_memory);
-        compute_rank(defects, &self.failure_domain, peer_domain, self.server_count + self.start_count)
+        let load = (self.peer_count, self.server_count + self.start_count);
+        compute_rank(defects, &self.failure_domain, peer_domains.iter().map(String::as_str), load)
     }
 }
 
@@ -33,9 +36,9 @@ impl HostState {
 ///
 /// A recent fault counts only while the best host has few starts. Otherwise all servers of a lost host would go to the one
 /// host that has had no fault, and overload it. A start counts as a second server, which spreads them further.
-pub fn sort_hosts<N>(hosts: &mut [(N, HostState)], peer_domain: Option<&str>) {
-    hosts.sort_by_key(|(_, host)| host.get_rank(peer_domain, true));
+pub fn sort_hosts<N>(hosts: &mut [(N, HostState)], peer_domains: &[String]) {
+    hosts.sort_by_key(|(_, host)| host.get_rank(peer_domains, true));
     if hosts.first().is_some_and(|(_, host)| host.start_count >= BUSY_START_COUNT) {
-        hosts.sort_by_key(|(_, host)| host.get_rank(peer_domain, false));
+        hosts.sort_by_key(|(_, host)| host.get_rank(peer_domains, false));
     }
 }

@@ -8,7 +8,10 @@ use branchline_metadata::{Versioned, define_record};
 use branchline_types::{BranchId, DatabaseId, Result, Timestamp};
 use serde::{Deserialize, Serialize};
 
-use crate::api::{DiffTransactions, RestoreBranch, RestoreTable, RevertTransactions, SetEndpoint, SwapCompute};
+use crate::api::{
+    CreateEndpoint, DiffTransactions, RestoreBranch, RestoreTable, RevertTransactions, SetEndpoint, SwapCompute,
+    UpdateEndpoint,
+};
 
 pub type Outcome = Result<serde_json::Value>;
 
@@ -33,6 +36,9 @@ define_record!(OperationRecord, OPERATIONS_TABLE, (DatabaseId, String), |record|
 pub enum Operation {
     Restore { source: String, options: RestoreBranch, is_admin: bool },
     SetEndpoint { endpoint: String, options: SetEndpoint },
+    CreateEndpoint { options: CreateEndpoint },
+    UpdateEndpoint { endpoint: String, changes: UpdateEndpoint },
+    DeleteEndpoint { endpoint: String },
     Swap { branch: BranchId, options: SwapCompute },
     Diff { branch: String, options: DiffTransactions },
     Revert { branch: String, options: RevertTransactions },
@@ -43,7 +49,10 @@ impl Operation {
     pub fn changes_routes(&self) -> bool {
         match self {
             Self::Restore { options, .. } => !options.endpoints.is_empty(),
-            Self::SetEndpoint { .. } => true,
+            Self::SetEndpoint { .. }
+            | Self::CreateEndpoint { .. }
+            | Self::UpdateEndpoint { .. }
+            | Self::DeleteEndpoint { .. } => true,
             Self::Swap { .. } | Self::Diff { .. } | Self::Revert { .. } | Self::RestoreTable { .. } => false,
         }
     }
@@ -54,7 +63,12 @@ impl Operation {
             Self::RestoreTable { branch, .. } => Some(("table restore", branch)),
             Self::Diff { branch, .. } => Some(("diff", branch)),
             Self::Revert { branch, options } => Some((if options.apply { "revert --apply" } else { "revert" }, branch)),
-            Self::Restore { .. } | Self::SetEndpoint { .. } | Self::Swap { .. } => None,
+            Self::Restore { .. }
+            | Self::SetEndpoint { .. }
+            | Self::CreateEndpoint { .. }
+            | Self::UpdateEndpoint { .. }
+            | Self::DeleteEndpoint { .. }
+            | Self::Swap { .. } => None,
         }
     }
 }

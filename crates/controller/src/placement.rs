@@ -4,7 +4,7 @@ use std::collections::{HashMap, HashSet};
 use std::time::{Duration, Instant};
 
 use branchline_metadata::Transaction;
-use branchline_metadata::records::{ComputeRecord, ComputeState, NodeRecord, NodeRole, Pool, Shard};
+use branchline_metadata::records::{ComputeRecord, ComputeState, NodeRecord, NodeRole, Pool, ReplicaSetRecord, Shard};
 use branchline_rpc::Call;
 use branchline_types::{BranchId, Error, ErrorKind, NodeName, Result};
 use rand::seq::SliceRandom;
@@ -63,7 +63,8 @@ pub fn count_assignments(controller: &Controller, role: NodeRole) -> HashMap<Nod
             let computes = controller.computes.list_records(&());
             let specs =
                 computes.iter().flat_map(|compute| std::iter::once(compute.get_primary()).chain(compute.get_standby()));
-            count_occurrences(specs.map(|spec| &spec.node))
+            let replicas = computes.iter().flat_map(|compute| compute.iterate_replicas());
+            count_occurrences(specs.chain(replicas.map(|replica| &replica.spec)).map(|spec| &spec.node))
         }
         NodeRole::PageServer => {
             let maps = controller.shard_maps.list_records(&());
@@ -168,14 +169,36 @@ pub fn rank_agents(
     avoided_node: Option<&NodeName>,
     reservations: &[(NodeName, CacheDemand)],
 ) -> Result<Vec<NodeName>> {
-    rank_agents_beside(controller, priority, demand, avoided_node, reservations, None)
+    rank_agents_beside(controller, priority, demand, avoided_node, reservations, &[])
 }
 
 /// Like `rank_agents`, for a further server of the branch of `compute`, which should not fail together with its primary.
 pub fn rank_standby_hosts(controller: &Controller, compute: &ComputeRecord) -> Result<Vec<NodeName>> {
     let demand = CacheDemand::from_branch(controller, compute.branch, false);
-    let domain = get_domain(controller, &compute.get_primary().node);
-    rank_agents_beside(controller, Priority::Production, demand, None, &[], Some(&domain))
+    rank_agents_beside(controller, Priority::Production, demand, None, &[], &[&compute.get_primary().node])
+}
+
+/// Like `rank_agents`, for a further replica of `set`, which should fail neither with the others nor with the primary.
+/// `compute` may have replicas that are not recorded yet.
+pub fn rank_replica_hosts(
+    controller: &Controller,
+    compute: &ComputeRecord,
+    set: &ReplicaSetRecord,
+) -> Result<Vec<NodeName>> {
+    let get_demand = |cache_bytes| CacheDemand::from_replica(controller, compute.branch, cache_bytes);
+    let recorded = controller.computes.get_record(&compute.branch);
+    let is_recorded = |id| recorded.iter().flat_map(|record| record.iterate_specs()).any(|spec| spec.id == id);
+    let unrecorded = compute.iterate_replicas().filter(|replica| !is_recorded(replica.spec.id));
+    let reserved: Vec<_> =
+        unrecorded.map(|replica| (replica.spec.node.clone(), get_demand(replica.cache_bytes))).collect();
+    let replicas = compute.list_active_replicas(&set.endpoint);
+    let peers: Vec<_> =
+        replicas.iter().map(|replica| &replica.spec.node).chain([&compute.get_primary().node]).collect();
+    let demand = get_demand(set.cache_bytes);
+    let mut hosts = rank_agents_beside(controller, Priority::Production, demand, None, &reserved, &peers)?;
+    let is_matching = crate::dependencies::build_host_filter(controller, compute.branch);
+    hosts.sort_by_cached_key(|host| !is_matching(host));
+    Ok(hosts)
 }
 
 pub fn get_domain(controller: &Controller, node: &NodeName) -> String {
@@ -188,7 +211,7 @@ fn rank_agents_beside(
     demand: CacheDemand,
     avoided_node: Option<&NodeName>,
     reservations: &[(NodeName, CacheDemand)],
-    peer_domain: Option<&str>,
+    peers: &[&NodeName],
 ) -> Result<Vec<NodeName>> {
     let capacity = match priority {
         Priority::Production | Priority::MovingTestBranch => controller.config.max_computes_per_agent,
@@ -238,6 +261,7 @@ fn rank_agents_beside(
         let state = HostState {
             failure_domain: get_domain(controller, &node),
             server_count,
+            peer_count: peers.iter().filter(|peer| ***peer == node).count(),
             start_count: start_counts.get(&node).copied().unwrap_or(0),
             has_lasting_fault: controller.recent_faults.has_lasting_fault(&node),
             is_avoided: avoided_node == Some(&node),
@@ -247,7 +271,8 @@ fn rank_agents_beside(
         (node, state)
     };
     let mut hosts: Vec<_> = agents.into_iter().map(describe_host).collect();
-    sort_hosts(&mut hosts, peer_domain);
+    let peer_domains: Vec<_> = peers.iter().map(|peer| get_domain(controller, peer)).collect();
+    sort_hosts(&mut hosts, &peer_domains);
     Ok(hosts.into_iter().map(|(node, _)| node).collect())
 }
 

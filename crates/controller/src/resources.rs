@@ -23,6 +23,13 @@ impl CacheDemand {
         Self { memory_bytes, test_branch_disk_bytes: if is_test_branch { cache_bytes - memory_bytes } else { 0 } }
     }
 
+    pub fn from_replica(controller: &Controller, branch: BranchId, cache_bytes: Option<u64>) -> Self {
+        match cache_bytes {
+            Some(bytes) => Self { memory_bytes: bytes / SHARED_BUFFER_DIVISOR, test_branch_disk_bytes: 0 },
+            None => Self::from_branch(controller, branch, false),
+        }
+    }
+
     /// Tells whether the branch's cache is larger on a production server than on a test branch's.
     pub fn is_larger_for_production(controller: &Controller, branch: BranchId) -> bool {
         Self::from_branch(controller, branch, false).memory_bytes
@@ -55,8 +62,13 @@ impl HostDemands {
                 (spec.node.clone(), CacheDemand::from_branch(controller, compute.branch, spec.is_test_branch))
             })
         });
+        let replicas = computes.iter().flat_map(|compute| {
+            compute.iterate_replicas().map(|replica| {
+                (replica.spec.node.clone(), CacheDemand::from_replica(controller, compute.branch, replica.cache_bytes))
+            })
+        });
         let mut totals = HashMap::<_, CacheDemand>::new();
-        for (node, demand) in assignments.chain(reservations.iter().cloned()) {
+        for (node, demand) in assignments.chain(replicas).chain(reservations.iter().cloned()) {
             totals.entry(node).or_default().add_demand(demand);
         }
         Self(totals)

@@ -175,6 +175,9 @@ pub async fn build_branch(controller: &Controller, database: &DatabaseRecord, br
 pub async fn build_endpoint(controller: &Controller, endpoint: &EndpointRecord) -> Result<api::Endpoint> {
     let load_branch = async |id| controller.metadata.get_required::<BranchRecord>(&id).await;
     let branch = load_branch(endpoint.get_settled_branch()).await?.value;
+    let database = branch.id.get_database();
+    let set = controller.metadata.get_record::<ReplicaSetRecord>(&(database, endpoint.name.clone())).await?;
+    let behind_since = crate::endpoint_lag::find_divergence_time(controller, endpoint);
     Ok(api::Endpoint {
         name: endpoint.name.clone(),
         branch: branch.name,
@@ -183,7 +186,11 @@ pub async fn build_endpoint(controller: &Controller, endpoint: &EndpointRecord) 
             None => None,
         },
         read_only: endpoint.is_read_only,
-        behind_since: crate::endpoint_lag::find_divergence_time(controller, endpoint),
+        behind_since,
+        follows_writes: crate::following_endpoints::is_created(endpoint) && behind_since.is_none(),
+        replica_count: set.as_ref().map_or(0, |set| set.replica_count),
+        cache_bytes: set.and_then(|set| set.cache_bytes),
+        replicas: crate::replicas::describe_replicas(controller, endpoint).await,
         scheduled_jobs_paused: !branch.scheduled_jobs.is_enabled,
         left_behind: None,
     })

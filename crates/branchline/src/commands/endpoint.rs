@@ -2,18 +2,49 @@
 
 use std::time::Duration;
 
-use branchline_controller::api::{DivergedCommits, Endpoint, SetEndpoint, UnmatchedSequence};
+use branchline_controller::api::{
+    CreateEndpoint, Deleted, DivergedCommits, Endpoint, Replica, SetEndpoint, UnmatchedSequence, UpdateEndpoint,
+};
 use branchline_types::{Result, Timestamp};
 use reqwest::Method;
 
 use super::Session;
 use crate::api_client::ApiClient;
 use crate::output::{format_optional, format_table, show_spinner};
-use crate::values::{parse_branch_of, parse_duration, parse_name};
+use crate::values::{parse_branch_of, parse_duration, parse_name, parse_size};
 
 #[derive(clap::Subcommand)]
 pub enum EndpointCommand {
-    /// List a database's endpoints
+    /// Create a read-only endpoint, and wait until its replicas serve
+    Create {
+        #[arg(value_parser = parse_name)]
+        database: String,
+        #[arg(value_parser = parse_name)]
+        name: String,
+        #[command(flatten)]
+        options: ReplicaArguments,
+        /// Branch of the same database [default: follow writes]
+        #[arg(long, value_name = "NAME")]
+        branch: Option<String>,
+    },
+    /// Change a read-only endpoint's replicas, and wait until they serve
+    #[command(group = clap::ArgGroup::new("change").required(true).multiple(true).args(["replicas", "cache_size"]))]
+    Update {
+        #[arg(value_parser = parse_name)]
+        database: String,
+        #[arg(value_parser = parse_name)]
+        name: String,
+        #[command(flatten)]
+        options: ReplicaArguments,
+    },
+    /// Delete a created endpoint with its replicas, and end its connections
+    Delete {
+        #[arg(value_parser = parse_name)]
+        database: String,
+        #[arg(value_parser = parse_name)]
+        name: String,
+    },
+    /// List a database's endpoints and their replicas
     List {
         #[arg(value_parser = parse_name)]
         database: String,
@@ -34,6 +65,16 @@ pub enum EndpointCommand {
         #[command(flatten)]
         transfer: TransferArguments,
     },
+}
+
+#[derive(clap::Args)]
+pub struct ReplicaArguments {
+    /// Servers that share the endpoint's connections, up to 15 for a branch. With 0, the branch's primary serves them
+    #[arg(long, value_name = "N")]
+    replicas: Option<usize>,
+    /// Bound on the sum of each replica's shared buffers and local page cache, instead of the primary's
+    #[arg(long, value_name = "SIZE", value_parser = parse_size)]
+    cache_size: Option<u64>,
 }
 
 #[derive(clap::Args)]
@@ -121,10 +162,61 @@ fn format_age(time: Timestamp) -> String {
     format!("{:#}", jiff::SignedDuration::from_secs(Timestamp::now().get_duration_since(time).as_secs() as i64))
 }
 
+/// Returns a table after an empty line, or nothing.
+fn format_replicas(endpoints: &[Endpoint]) -> String {
+    let format_row = |endpoint: &Endpoint, replica: &Replica| {
+        [
+            endpoint.name.clone(),
+            replica.node.clone(),
+            format!("{:?}", replica.state).to_lowercase(),
+            format_optional(replica.connection_count),
+            format_optional(replica.lag_bytes.map(|bytes| format!("{bytes} B"))),
+            format_optional(replica.wait_micros.map(|micros| format!("{:.2} ms", micros as f64 / 1000.0))),
+        ]
+    };
+    let rows = endpoints
+        .iter()
+        .flat_map(|endpoint| endpoint.replicas.iter().map(move |replica| format_row(endpoint, replica)));
+    let rows: Vec<_> = rows.collect();
+    if rows.is_empty() {
+        return String::new();
+    }
+    format!("\n\n{}", format_table(["REPLICA OF", "NODE", "STATE", "CONNECTIONS", "LAG", "WAIT"], rows))
+}
+
+fn describe_endpoint(database: &str, endpoint: &Endpoint) -> String {
+    let Endpoint { name, branch, replica_count, .. } = endpoint;
+    let replicas = format_replicas(std::slice::from_ref(endpoint));
+    format!("{name} points to {database}/{branch}. Replicas: {replica_count}.{replicas}")
+}
+
 impl EndpointCommand {
     pub async fn run_command(self, session: &Session) -> Result<()> {
         let client = session.location.create_api_client()?;
         match self {
+            Self::Create { database, name, options, branch } => {
+                let request = CreateEndpoint {
+                    name: name.clone(),
+                    replica_count: options.replicas.unwrap_or(0),
+                    cache_bytes: options.cache_size,
+                    branch: branch.map(|branch| parse_branch_of(&database, &branch)).transpose()?,
+                };
+                let path = ["databases", &database, "endpoints"];
+                let endpoint =
+                    show_spinner(format!("Creating {name}"), client.send_body(Method::POST, &path, &request)).await?;
+                session.output.print_result(&endpoint, |endpoint| describe_endpoint(&database, endpoint))
+            }
+            Self::Update { database, name, options } => {
+                let request = UpdateEndpoint { replica_count: options.replicas, cache_bytes: options.cache_size };
+                let path = ["databases", &database, "endpoints", &name];
+                let endpoint =
+                    show_spinner(format!("Updating {name}"), client.send_body(Method::PATCH, &path, &request)).await?;
+                session.output.print_result(&endpoint, |endpoint| describe_endpoint(&database, endpoint))
+            }
+            Self::Delete { database, name } => {
+                let deleted: Deleted = client.delete_resource(&["databases", &database, "endpoints", &name]).await?;
+                session.output.print_result(&deleted, |_| format!("Deleted endpoint {name} of {database}."))
+            }
             Self::List { database } => {
                 let endpoints: Vec<Endpoint> = client.get_resource(&["databases", &database, "endpoints"]).await?;
                 let format_row = |endpoint: &Endpoint| {
@@ -138,9 +230,9 @@ impl EndpointCommand {
                     ]
                 };
                 let header = ["ENDPOINT", "BRANCH", "ACCESS", "BEHIND"];
-                session
-                    .output
-                    .print_result(&endpoints, |endpoints| format_table(header, endpoints.iter().map(format_row)))
+                session.output.print_result(&endpoints, |endpoints| {
+                    format_table(header, endpoints.iter().map(format_row)) + &format_replicas(endpoints)
+                })
             }
             Self::Set { database, name, branch, timeout, transfer: TransferArguments { restore_logins, force } } => {
                 let request = SetEndpoint {

@@ -121,6 +121,17 @@ pub struct Endpoint {
     pub behind_since: Option<Timestamp>,
     /// As in the branch.
     pub scheduled_jobs_paused: bool,
+    /// The next move of `writes` also moves this endpoint.
+    #[serde(default)]
+    pub follows_writes: bool,
+    /// The requested number.
+    #[serde(default)]
+    pub replica_count: usize,
+    /// Of each replica. Null means that of the branch's primary.
+    #[serde(default)]
+    pub cache_bytes: Option<u64>,
+    #[serde(default)]
+    pub replicas: Vec<super::Replica>,
     /// Only in the response to a move of a read-write endpoint.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub left_behind: Option<DivergedCommits>,

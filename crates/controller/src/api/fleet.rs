@@ -37,7 +37,7 @@ pub struct Server {
     /// Null for the compute agent's own installation.
     #[schema(value_type = Option<String>)]
     pub postgres_directory: Option<PathBuf>,
-    /// Since when a primary has accepted clients.
+    /// Since when a primary or a replica has accepted clients.
     #[schema(value_type = Option<String>, format = DateTime)]
     pub started_at: Option<Timestamp>,
 }
@@ -61,7 +61,7 @@ pub struct Event {
     pub time: Timestamp,
     pub database: String,
     pub branch: String,
-    /// `restart`, `failover`, `swap`, `move`, `restore` or `recovery`.
+    /// `restart`, `failover`, `swap`, `move`, `restore`, `recovery` or `replica`.
     #[schema(value_type = String)]
     pub kind: EventKind,
     pub description: String,

@@ -46,7 +46,8 @@ const ROUTE_SCOPES: &[(Method, &str, TokenScope)] = &[
 ];
 
 /// These protect or delete data, or revoke access, so they succeed only once the loss of etcd cannot undo them.
-const DURABLE_ROUTES: [(Method, &str); 10] = [
+const DURABLE_ROUTES: [(Method, &str); 11] = [
+    (Method::DELETE, "/v1/databases/{database}/endpoints/{endpoint}"),
     (Method::POST, "/v1/databases/{database}/branches/{branch}/protect"),
     (Method::POST, "/v1/databases/{database}/branches/{branch}/undelete"),
     (Method::PATCH, "/v1/databases/{database}"),

@@ -4,6 +4,7 @@ mod access;
 mod access_rules;
 mod branches;
 mod databases;
+mod endpoints;
 mod fleet;
 mod history;
 mod imports;
@@ -52,6 +53,7 @@ pub fn build_routes(controller: Arc<Controller>) -> Result<Router> {
         .merge(access_rules::build_routes())
         .merge(databases::build_routes())
         .merge(branches::build_routes())
+        .merge(endpoints::build_routes())
         .merge(fleet::build_routes())
         .merge(history::build_routes())
         .merge(imports::build_routes())

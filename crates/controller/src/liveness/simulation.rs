@@ -262,7 +262,7 @@ impl World {
         };
         let mut hosts: Vec<_> = self.hosts.iter().enumerate().filter_map(describe_host).collect();
         hosts.shuffle(&mut self.random);
-        sort_hosts(&mut hosts, None);
+        sort_hosts(&mut hosts, &[]);
         hosts.first().map(|(index, _)| *index)
     }
 

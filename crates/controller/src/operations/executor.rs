@@ -13,6 +13,7 @@ use serde::Serialize;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::controller::{Controller, RETRY_DELAY};
+use crate::endpoint_definitions::{create_endpoint, delete_endpoint, update_endpoint};
 use crate::operation_records::{Operation, OperationRecord, Outcome, list_runnable};
 use crate::request::RequestId;
 use crate::{endpoints, restore, reversals, swap, table_restores};
@@ -71,6 +72,18 @@ async fn execute_operation(controller: &Controller, record: &Arc<Versioned<Opera
         Operation::SetEndpoint { endpoint, options } => {
             let database = load_database.await?;
             encode_result(endpoints::set_endpoint(controller, &request, &database, endpoint, options).await)
+        }
+        Operation::CreateEndpoint { options } => {
+            let database = load_database.await?;
+            encode_result(Box::pin(create_endpoint(controller, &request, &database, options)).await)
+        }
+        Operation::UpdateEndpoint { endpoint, changes } => {
+            let database = load_database.await?;
+            encode_result(update_endpoint(controller, &request, &database, endpoint, changes).await)
+        }
+        Operation::DeleteEndpoint { endpoint } => {
+            let database = load_database.await?;
+            encode_result(Box::pin(delete_endpoint(controller, &request, &database, endpoint)).await)
         }
         Operation::Diff { branch, options } => {
             let database = load_database.await?;

@@ -181,7 +181,7 @@ fn standby_shares_a_domain_only_if_all_other_hosts_have_a_defect() {
             ..HostState::default()
         };
         let mut hosts: Vec<_> = nodes.into_iter().map(describe_host).enumerate().collect();
-        sort_hosts(&mut hosts, Some("0"));
+        sort_hosts(&mut hosts, &["0".into()]);
         let is_ideal = |(_, host): &(usize, HostState)| host.failure_domain != "0" && !host.has_lasting_fault;
         assert_eq!(is_ideal(&hosts[0]), hosts.iter().any(is_ideal), "seed={seed}: {hosts:?}");
     }

@@ -13,6 +13,7 @@ use crate::api::RestoreReadiness;
 use crate::controller::Controller;
 use crate::dependencies::get_mismatch;
 use crate::endpoints::WRITES_ENDPOINT;
+use crate::replicas::find_start_time;
 use crate::standbys::estimate_readiness;
 
 pub fn register_pass_histogram(controller: &Controller) -> Histogram {
@@ -82,6 +83,19 @@ pub fn register_endpoint_gauges(controller: &Arc<Controller>) {
         let time = crate::endpoint_lag::find_divergence_time(controller, endpoint);
         Some(time.map_or(0, |time| controller.clock.get_time().get_duration_since(time).as_secs()))
     });
+    register_endpoint_gauge(
+        controller,
+        "missing_replicas",
+        "Requested replicas that do not serve",
+        |controller, endpoint| {
+            let set = controller.replica_sets.get_record(&(endpoint.branch.get_database(), endpoint.name.clone()))?;
+            let compute = controller.computes.get_record(&endpoint.branch);
+            let replicas = compute.iter().flat_map(|compute| compute.list_active_replicas(&endpoint.name));
+            let serving_count =
+                replicas.filter_map(|replica| find_start_time(controller, endpoint.branch, replica)).count();
+            Some(set.replica_count.saturating_sub(serving_count) as u64)
+        },
+    );
     let help = "1 if the scheduled jobs of a read-write endpoint's branch are paused";
     register_endpoint_gauge(controller, "scheduled_jobs_paused", help, |controller, endpoint| {
         let branch = controller.branches.get_record(&endpoint.branch)?;

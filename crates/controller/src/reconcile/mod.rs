@@ -9,6 +9,8 @@ mod logins;
 mod metrics;
 mod probes;
 mod replacements;
+mod replica_statuses;
+mod replicas;
 mod resends;
 mod restored_logs;
 mod server_balance;
@@ -48,6 +50,7 @@ pub async fn run_reconcilers(controller: Arc<Controller>) -> Infallible {
     let mut cleanup_reconciler = cleanup::CleanupReconciler::new(controller.clone());
     let mut split_reconciler = splits::SplitReconciler::new(controller.clone());
     let mut standby_reconciler = standbys::StandbyReconciler::new(controller.clone());
+    let mut replica_reconciler = replicas::ReplicaReconciler::new(controller.clone());
     let restored_log_reconciler = restored_logs::RestoredLogReconciler::new(&controller);
     let login_reconciler = logins::LoginReconciler::new(&controller);
     let timeline_reconciler = timelines::TimelineReconciler::new(&controller);
@@ -85,6 +88,7 @@ pub async fn run_reconcilers(controller: Arc<Controller>) -> Infallible {
         never = repeat_as_leader(&leadership, SLOW_INTERVAL, || timeline_reconciler.start_steps()) => never,
         never = repeat_as_leader(&leadership, SLOW_INTERVAL, || standby_reconciler.start_steps()) => never,
         never = repeat_as_leader(&leadership, SLOW_INTERVAL, || server_balancer.start_steps()) => never,
+        never = repeat_as_leader(&leadership, FAST_INTERVAL, || replica_reconciler.start_steps()) => never,
         never = leadership.run_in_each_term(|| crate::operations::execute_operations(&controller)) => never,
         never = leadership.run_election(&controller) => never,
         never = probes::run_probes(&controller, &leadership) => never,

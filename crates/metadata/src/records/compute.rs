@@ -129,6 +129,12 @@ impl ComputeRecord {
         })
     }
 
+    /// Omits the replicas that are retiring.
+    pub fn list_active_replicas(&self, endpoint: &str) -> Vec<&Replica> {
+        let is_active = |replica: &&Replica| replica.endpoint == endpoint && replica.retirement_deadline.is_none();
+        self.iterate_replicas().filter(is_active).collect()
+    }
+
     /// Returns a copy with another primary. It lacks the replacement, and any standby on the node of `primary`.
     #[must_use]
     pub fn with_primary(&self, primary: ComputeSpec) -> Self {

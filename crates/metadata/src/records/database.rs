@@ -141,6 +141,30 @@ define_record!(EndpointRecord, "endpoints", (DatabaseId, String), |endpoint| (
 ));
 
 impl EndpointRecord {
+    pub fn new(name: &str, branch: BranchId, is_read_only: bool) -> Self {
+        Self {
+            name: name.into(),
+            branch,
+            is_read_only,
+            version: 1,
+            last_move_version: 0,
+            unfenced_branches: Vec::new(),
+            read_only_branches: Vec::new(),
+            commit_deadline: None,
+            transfer: None,
+            must_disable_subscriptions: false,
+        }
+    }
+
+    pub fn set_branch(&mut self, branch: BranchId) {
+        if self.branch != branch {
+            self.unfenced_branches.push(self.branch);
+            self.unfenced_branches.retain(|unfenced| *unfenced != branch);
+            self.branch = branch;
+            self.version += 1;
+        }
+    }
+
     /// Returns the branch that the endpoint points to for users. It changes only when a move completes.
     pub fn get_settled_branch(&self) -> BranchId {
         self.get_pending_transfer().map_or(self.branch, |transfer| transfer.source)

@@ -22,6 +22,8 @@ pub enum EventKind {
     Move,
     Restore,
     Recovery,
+    /// Replicas were added or retired.
+    Replica,
 }
 
 /// The transaction that makes a change also writes its event. A restart on the same host needs no transaction, so its agent

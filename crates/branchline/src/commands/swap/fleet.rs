@@ -1,15 +1,16 @@
 //! `branchline swap --all`.
 
 use std::cell::RefCell;
-use std::collections::{BTreeMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::time::{Duration, Instant};
 
 use branchline_controller::api::{
-    Branch, DatabaseSummary, Installation, Server, ServerQuery, ServerRole, SwapCompute, SwapSummary,
+    Branch, DatabaseSummary, Endpoint, Installation, ReplaceReplicas, Server, ServerQuery, ServerRole, SwapCompute,
+    SwapSummary,
 };
 use branchline_types::{Error, ErrorKind, Result, Timestamp};
 use futures::future::join_all;
-use futures::{StreamExt, stream};
+use futures::{StreamExt, TryStreamExt, stream};
 use reqwest::Method;
 use tokio::sync::Semaphore;
 
@@ -147,6 +148,11 @@ impl SwapArguments {
                 .map(|queue| stream::iter(queue).for_each_concurrent(MAX_SWAPS_PER_HOST, &swap_unless_failed)),
         )
         .await;
+        if first_error.borrow().is_none() {
+            progress.set_message("replicas");
+            let result = self.replace_replicas(client, started_before).await;
+            first_error.replace(result.err());
+        }
         drop(progress);
         let swapped_branches = swapped_branches.into_inner();
         let format_branch_losses = |branch: &Branch| {
@@ -172,6 +178,29 @@ impl SwapArguments {
                 })
             }
         }
+    }
+
+    /// Each endpoint replaces its replicas one at a time.
+    async fn replace_replicas(&self, client: &ApiClient, started_before: Timestamp) -> Result<()> {
+        let mut servers = list_servers(client, &ServerQuery::default()).await?;
+        servers.retain(|server| server.role == ServerRole::Replica && self.matches_database(&server.database));
+        let databases: BTreeSet<_> = servers.into_iter().map(|server| server.database).collect();
+        let request = ReplaceReplicas { started_before: Some(started_before) };
+        let replace_in_database = async |database: String| {
+            let endpoints: Vec<Endpoint> = client.get_resource(&["databases", &database, "endpoints"]).await?;
+            for Endpoint { name, .. } in endpoints.iter().filter(|endpoint| endpoint.replica_count > 0) {
+                let path = ["databases", &database, "endpoints", name, "replace-replicas"];
+                match client.send_body::<Endpoint>(Method::POST, &path, &request).await {
+                    Err(error) if error.kind != ErrorKind::NotFound => return Err(error.add_context(&database)),
+                    _ => {}
+                }
+            }
+            Ok(())
+        };
+        stream::iter(databases)
+            .map(Ok)
+            .try_for_each_concurrent(usize::from(self.concurrency), &replace_in_database)
+            .await
     }
 
     fn check_regression(&self, summary: &SwapSummary) -> Result<()> {
