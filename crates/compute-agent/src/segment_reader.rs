@@ -19,7 +19,7 @@ const MAX_IDLE_STREAMS: usize = 4;
 pub struct Segment {
     /// From the segment's start. Before `first_lsn` it holds only the page headers that PostgreSQL's reader checks.
     pub bytes: Vec<u8>,
-    /// Earlier WAL of the segment was deleted, or precedes the database's first state.
+    /// Earlier WAL of the segment was deleted, or precedes the database's first state or the masking LSN.
     pub first_lsn: Lsn,
 }
 
@@ -43,12 +43,14 @@ impl SegmentReader {
         Self { log, metadata, branch, identity, lineage: OnceCell::new(), idle_streams: Mutex::default() }
     }
 
-    /// Returns the logs that make up the branch's WAL, oldest first, each with the range that it contributes.
+    /// Returns the logs that make up the branch's WAL, oldest first, each with the range that it contributes. The WAL of
+    /// a template's descendant starts at the masking LSN.
     pub async fn get_lineage(&self) -> Result<&[(BranchId, Range<Lsn>)]> {
         let load_lineage = || async {
             let record = self.metadata.get_required::<BranchRecord>(&self.branch).await?;
             let ends = record.ancestry.iter().rev().map(|fork| (fork.branch, fork.position.lsn));
-            let mut start_lsn = Lsn::ZERO;
+            let ends = ends.filter(|(_, end_lsn)| *end_lsn > record.get_min_lsn());
+            let mut start_lsn = record.get_min_lsn();
             let add_start = |(branch, end_lsn)| (branch, std::mem::replace(&mut start_lsn, end_lsn)..end_lsn);
             Ok::<_, Error>(ends.chain([(self.branch, Lsn::MAX)]).map(add_start).collect())
         };
@@ -79,7 +81,9 @@ impl SegmentReader {
     }
 
     async fn fill_segment(&self, segment: &mut Segment, range: &Range<Lsn>) -> Result<()> {
-        for (branch, log_range) in self.get_lineage().await? {
+        let lineage = self.get_lineage().await?;
+        segment.first_lsn = segment.first_lsn.max(lineage[0].1.start);
+        for (branch, log_range) in lineage {
             let part = log_range.start.max(range.start)..log_range.end.min(range.end);
             if part.is_empty() {
                 continue;

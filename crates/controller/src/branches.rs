@@ -12,8 +12,9 @@ use crate::limits::{MAX_TTL_SECONDS, validate_cache_bytes};
 use crate::records::ReplacedLoginsRecord;
 use crate::request::RequestId;
 use crate::sources::{self, ResolvedSource};
+use crate::template_records::TemplateRecord;
 use crate::tokens::{self, Caller, TokenRecord};
-use crate::{computes, names};
+use crate::{computes, names, targets};
 
 /// Keeps a branch record far below etcd's limit on the size of a request.
 const MAX_ANCESTOR_COUNT: usize = 1000;
@@ -25,11 +26,27 @@ async fn reserve_name(
     id: BranchId,
 ) -> Result<Transaction> {
     names::validate_name("branch", name)?;
+    Ok(require_unused_name(controller, database, name).await?.put_record(&BranchNameRecord { name: name.into(), id }))
+}
+
+/// Returns the conditions that no branch and no template has `name`.
+pub async fn require_unused_name(
+    controller: &Controller,
+    database: &DatabaseRecord,
+    name: &str,
+) -> Result<Transaction> {
     let key = (database.id, name.to_owned());
-    if controller.metadata.get_record::<BranchNameRecord>(&key).await?.is_some() {
+    let (branch, template) = tokio::try_join!(
+        controller.metadata.get_record::<BranchNameRecord>(&key),
+        controller.metadata.get_record::<TemplateRecord>(&key)
+    )?;
+    if branch.is_some() {
         return Err(Error::refused(format!("branch {}/{name} already exists", database.name)));
     }
-    Ok(Transaction::new().require_absent::<BranchNameRecord>(&key).put_record(&BranchNameRecord { name: key.1, id }))
+    if template.is_some() {
+        return Err(Error::refused(format!("template {}/{name} already exists", database.name)));
+    }
+    Ok(Transaction::new().require_absent::<BranchNameRecord>(&key).require_absent::<TemplateRecord>(&key))
 }
 
 /// Resolves the target, and returns the transaction that validates the result against cleanup and pins it.
@@ -82,6 +99,7 @@ pub async fn build_creation_from_source(
         return Err(if missing.is_proven { Error::refused(missing.error.message) } else { missing.error });
     }
     let fork = ancestry[0];
+    targets::check_min_lsn(&source, fork.position.lsn)?;
     if !source.ancestry.contains(&fork) {
         transaction = pins::require_retained(&controller.metadata, transaction, fork.branch, fork.position.lsn).await?;
     }
@@ -105,6 +123,7 @@ pub async fn build_creation_from_source(
         owner,
         postgres_directory: source.postgres_directory.clone(),
         deleted_at: None,
+        masking: source.derive_child_masking(),
     };
     let log = LogRecord::new(id, fork.position, database.wal_segment_bytes, now);
     Ok((transaction.require_unchanged(&source).put_record(&branch).put_record(&log), id))
@@ -231,6 +250,24 @@ pub fn delete_branch_records(transaction: Transaction, prefix: &impl RecordKey) 
         .delete_records::<ComputeRecord>(prefix)
 }
 
+/// Resolves the parent and the target of `options`. A token's template is its default parent.
+pub async fn resolve_allowed_source(
+    controller: &Controller,
+    caller: &Caller,
+    database: &DatabaseRecord,
+    options: &CreateBranch,
+) -> Result<ResolvedSource> {
+    let template = caller.get_template();
+    let parent = options.parent.as_deref().or(template).unwrap_or(WRITES_BRANCH);
+    if template.is_some_and(|template| template != parent) {
+        // Resolving a target can write a time barrier to the parent, and its errors describe the parent's history.
+        caller.check_source(&*sources::find_branch_or_template(controller, database, parent, true).await?)?;
+    }
+    let source = sources::resolve_source(controller, database, parent, options.target).await?;
+    caller.check_source(&source.branch)?;
+    Ok(source)
+}
+
 /// Returns the transaction that creates a branch within the limits of the caller's token.
 pub async fn build_limited_creation(
     controller: &Controller,
@@ -247,7 +284,9 @@ pub async fn build_limited_creation(
         return Err(Error::refused(format!("token {name} allows a TTL of at most {max_ttl} s, not {ttl} s")));
     }
     let options = CreateBranch { ttl_seconds: options.ttl_seconds.or(*max_branch_ttl_seconds), ..options.clone() };
-    let (transaction, id) = build_creation(controller, database, &options, Some(name.clone())).await?;
+    let source = Box::pin(resolve_allowed_source(controller, caller, database, &options));
+    let (transaction, id) =
+        build_creation_from_source(controller, database, &options, Some(name.clone()), source).await?;
     let Some(max_count) = *max_branch_count else { return Ok((transaction, id)) };
     // Each creation rewrites the token's record, so concurrent ones conflict and count again.
     let record = controller.metadata.get_required::<TokenRecord>(name).await?;

@@ -121,6 +121,7 @@ impl PendingDatabase {
             scheduled_jobs: ScheduledJobs::ENABLED,
             owner: None,
             password_suffix: None,
+            masking: None,
             postgres_directory: crate::swap::get_default_installation(controller).await?,
             deleted_at: None,
         };
@@ -242,6 +243,7 @@ pub fn build_deletion(database: DatabaseId, now: Timestamp) -> Transaction {
         .delete_records::<EventRecord>(&database)
         .delete_records::<HorizonAdvanceRecord>(&database)
         .delete_records::<BranchNameRecord>(&database)
+        .delete_records::<crate::template_records::TemplateRecord>(&database)
         .delete_records::<EndpointRecord>(&database)
         .delete_records::<DeletedEndpointRecord>(&database)
         .delete_records::<ReplicaSetRecord>(&database)

@@ -221,7 +221,7 @@ async fn build_route_change(
     let current = find_settled_endpoint(controller, database, name).await?;
     let preconditions = request.get_preconditions().require_unchanged(&current);
     let branch = names::find_branch(controller, database, &options.branch).await?;
-    crate::tokens::check_unowned(database, &branch)?;
+    crate::tokens::check_routable(database, &branch)?;
     let server = computes::ensure_production_server(controller, branch.id).await?;
     // A restore has made this check while its server warmed.
     if current.branch != branch.id && login_policy != LoginPolicy::Prepared && !options.force {

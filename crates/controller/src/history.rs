@@ -50,7 +50,8 @@ pub async fn search_history(
 ) -> Result<History> {
     let now = controller.clock.get_time();
     let (max_count, commit_times) = validate_query(database, &query, now)?;
-    let oldest_time = targets::get_oldest_restorable_time(database, now);
+    let oldest_time = targets::get_oldest_branch_time(database, branch, now);
+    let commit_times = oldest_time.max(*commit_times.start())..=*commit_times.end();
     let logged_xid = query.xid.map(|xid| xid as u32);
     let search =
         SearchHistory { branch: branch.id, commit_times, oldest_time, table: query.table, xid: logged_xid, max_count };

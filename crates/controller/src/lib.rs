@@ -77,6 +77,7 @@ mod subscriptions;
 mod swap;
 mod table_restores;
 mod targets;
+mod template_records;
 mod time_barrier;
 mod tokens;
 mod uris;

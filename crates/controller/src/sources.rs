@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use branchline_gateway::WRITES_ENDPOINT;
 use branchline_metadata::Versioned;
-use branchline_metadata::records::{BranchRecord, DatabaseRecord, EndpointRecord};
+use branchline_metadata::records::{BranchRecord, DatabaseRecord, EndpointRecord, Masking};
 use branchline_rpc::calls::agent::WriteTimeBarrier;
 use branchline_rpc::calls::history::GetNextXid;
 use branchline_types::{BranchId, Error, ErrorKind, ForkPoint, Lsn, Result, ResultExt, Timestamp};
@@ -17,6 +17,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use crate::api::{Target, WRITES_BRANCH};
 use crate::controller::Controller;
 use crate::names::{find_endpoint, wait_for_settled_writes};
+use crate::template_records::find_current_version;
 use crate::writes_history::WritesHistory;
 use crate::{computes, first_shard, history, names, targets};
 
@@ -65,8 +66,7 @@ async fn resolve_retained_source(
         _ => None,
     };
     let branch = match &writes {
-        None if is_present => names::find_branch(controller, database, name).await?,
-        None => find_branch_with_history(controller, database, name).await?,
+        None => find_branch_or_template(controller, database, name, is_present).await?,
         Some(writes) => {
             let production = Production::load(controller, database, writes);
             match target {
@@ -87,6 +87,46 @@ async fn resolve_retained_source(
     };
     let ancestry = targets::resolve_target(controller, database, &branch, target).await?;
     Ok(ResolvedSource { branch, ancestry, target, writes })
+}
+
+/// Resolves the latest commit of the parent of `branch`. For a template, that is its current version.
+#[allow(dead_code)]
+pub async fn resolve_parent(
+    controller: &Controller,
+    database: &DatabaseRecord,
+    branch: &BranchRecord,
+) -> Result<ResolvedSource> {
+    let build_refusal = |reason| Error::refused(format!("branch {}/{} {reason}", database.name, branch.name));
+    let parent = match (&branch.masking, branch.parent) {
+        (Some(Masking::Child(origin)), _) => find_current_version(controller, database, &origin.template).await,
+        (_, Some(id)) => names::get_live_branch(controller, id).await,
+        (_, None) => return Err(build_refusal("has no parent")),
+    };
+    let parent = match parent {
+        Err(error) if error.kind == ErrorKind::NotFound => return Err(build_refusal("has a deleted parent")),
+        result => result?,
+    };
+    let ancestry = targets::resolve_target(controller, database, &parent, Target::Head).await?;
+    Ok(ResolvedSource { branch: parent, ancestry, target: Target::Head, writes: None })
+}
+
+/// A template's name means its current version. Unless `is_present`, see [`find_branch_with_history`].
+pub async fn find_branch_or_template(
+    controller: &Controller,
+    database: &DatabaseRecord,
+    name: &str,
+    is_present: bool,
+) -> Result<Versioned<BranchRecord>> {
+    let branch = match is_present {
+        true => names::find_branch(controller, database, name).await,
+        false => find_branch_with_history(controller, database, name).await,
+    };
+    let is_absent = |result: &Result<_>| result.as_ref().is_err_and(|error| error.kind == ErrorKind::NotFound);
+    if !is_absent(&branch) || name == WRITES_BRANCH {
+        return branch;
+    }
+    let version = find_current_version(controller, database, name).await;
+    if is_absent(&version) { branch } else { version }
 }
 
 /// Like [`names::find_branch`], but a name that is not in use also means the one deleted branch of `writes` that had it.

@@ -6,7 +6,7 @@
 use std::time::{Duration, Instant};
 
 use branchline_log::{CommitLocation, MAX_CLOCK_SKEW};
-use branchline_metadata::records::{BranchRecord, DatabaseRecord};
+use branchline_metadata::records::{BranchRecord, DatabaseRecord, MaskedOrigin};
 use branchline_rpc::calls::history::LoggedXid;
 use branchline_types::{BranchId, Error, ErrorKind, ForkPoint, LogPosition, Lsn, Result, Timestamp};
 
@@ -22,6 +22,24 @@ pub fn get_oldest_restorable_time(database: &DatabaseRecord, now: Timestamp) -> 
     database.history_start.max(now - Duration::from_secs(database.retention_seconds))
 }
 
+/// The history of a template's descendant starts at the end of the masking.
+pub fn get_oldest_branch_time(database: &DatabaseRecord, branch: &BranchRecord, now: Timestamp) -> Timestamp {
+    let time = get_oldest_restorable_time(database, now);
+    branch.get_masked_origin().map_or(time, |origin| time.max(origin.position.commit_time))
+}
+
+pub fn check_min_lsn(source: &BranchRecord, lsn: Lsn) -> Result<()> {
+    match source.get_masked_origin() {
+        Some(MaskedOrigin { template, position }) if lsn < position.lsn => Err(Error::refused(format!(
+            "LSN {lsn} precedes the masking of template {template}; the history of {} begins at LSN {} ({})",
+            source.get_display_name(),
+            position.lsn,
+            position.commit_time
+        ))),
+        _ => Ok(()),
+    }
+}
+
 /// Returns the ancestry of a new branch of `source` at `target`.
 pub async fn resolve_target(
     controller: &Controller,
@@ -30,7 +48,8 @@ pub async fn resolve_target(
     target: Target,
 ) -> Result<Vec<ForkPoint>> {
     let now = controller.clock.get_time();
-    let history = TargetResolver { controller, source, oldest_time: get_oldest_restorable_time(database, now), now };
+    let history =
+        TargetResolver { controller, source, oldest_time: get_oldest_branch_time(database, source, now), now };
     let resolve = || async {
         match target {
             Target::Head => Ok(history.build_ancestry(0, controller.log.get_head(source.id).await?)),
@@ -55,7 +74,7 @@ pub async fn resolve_oldest_state(
     source: &BranchRecord,
 ) -> Result<Vec<ForkPoint>> {
     let now = controller.clock.get_time();
-    let oldest_time = get_oldest_restorable_time(database, now);
+    let oldest_time = get_oldest_branch_time(database, source, now);
     TargetResolver { controller, source, oldest_time, now }.resolve_time(oldest_time).await
 }
 
@@ -67,7 +86,8 @@ pub async fn find_commit(
     xid: u64,
 ) -> Result<Option<CommitLocation>> {
     let now = controller.clock.get_time();
-    let history = TargetResolver { controller, source, oldest_time: get_oldest_restorable_time(database, now), now };
+    let history =
+        TargetResolver { controller, source, oldest_time: get_oldest_branch_time(database, source, now), now };
     let head = retry_until_timeout(LOG_TIMEOUT, || controller.log.get_head_without_restart(source.id)).await?;
     Ok(history.find_commit(xid, head.lsn).await?.map(|(_, commit)| commit))
 }
@@ -121,6 +141,7 @@ impl TargetResolver<'_> {
     }
 
     async fn resolve_lsn(&self, lsn: Lsn) -> Result<Vec<ForkPoint>> {
+        check_min_lsn(self.source, lsn)?;
         let depth = self.find_depth(|start| start.lsn > lsn);
         let position = match self.controller.log.resolve_lsn(self.get_branch(depth), lsn).await {
             Err(error) if error.kind == ErrorKind::Refused => return Err(self.build_refusal(error.message)),

@@ -14,6 +14,7 @@ use crate::controller::Controller;
 use crate::limits::MAX_TTL_SECONDS;
 use crate::placement::Priority;
 use crate::request::RequestId;
+use crate::template_records::find_template;
 use crate::{computes, names};
 
 const CREATE_ROLE_TIMEOUT: Duration = Duration::from_secs(30);
@@ -59,8 +60,28 @@ impl Caller {
                 "token {name} may use only its own branches, and did not create {}",
                 branch.name
             ))),
-            _ => Ok(()),
+            // An earlier token of the same name can have created branches from other sources.
+            _ => self.check_source(branch),
         }
+    }
+
+    /// Returns the name of the template to which the token is limited.
+    pub fn get_template(&self) -> Option<&str> {
+        self.0.as_ref()?.template.as_deref()
+    }
+
+    /// A token with a template may read only that template, and its own branches that descend from it.
+    pub fn check_source(&self, branch: &BranchRecord) -> Result<()> {
+        let Some(Token { name, template: Some(template), .. }) = &self.0 else { return Ok(()) };
+        if branch.get_masked_origin().is_some_and(|origin| origin.template == *template)
+            && (branch.is_internal() || branch.owner.as_ref() == Some(name))
+        {
+            return Ok(());
+        }
+        Err(Error::refused(format!(
+            "token {name} may use only template {template} and its own branches of it, not {}",
+            branch.get_display_name()
+        )))
     }
 }
 
@@ -70,6 +91,16 @@ pub fn check_unowned(database: &DatabaseRecord, branch: &BranchRecord) -> Result
     Err(Error::refused(format!(
         "branch {0}/{1} belongs to token {owner}; use `branchline branch create {0}/NAME --from {1}` for a copy that does not",
         database.name, branch.name
+    )))
+}
+
+/// An endpoint's branch gets production's logins and sequence positions, and its clients expect real data.
+pub fn check_routable(database: &DatabaseRecord, branch: &BranchRecord) -> Result<()> {
+    check_unowned(database, branch)?;
+    let Some(origin) = branch.get_masked_origin() else { return Ok(()) };
+    Err(Error::refused(format!(
+        "branch {}/{} has the masked data of template {}, so no endpoint can point to it",
+        database.name, branch.name, origin.template
     )))
 }
 
@@ -85,7 +116,8 @@ fn derive_grant_id(token: &Token) -> u64 {
 }
 
 pub async fn create_token(controller: &Controller, request: &RequestId, options: &CreateToken) -> Result<NewToken> {
-    let CreateToken { name, scope, databases, lifetime_seconds, max_branch_count, max_branch_ttl_seconds } = options;
+    let CreateToken { name, scope, databases, lifetime_seconds, max_branch_count, max_branch_ttl_seconds, template } =
+        options;
     names::validate_name("token", name)?;
     databases.iter().try_for_each(|database| names::validate_name("database", database))?;
     if *scope == TokenScope::Admin && !databases.is_empty() {
@@ -104,6 +136,14 @@ pub async fn create_token(controller: &Controller, request: &RequestId, options:
             "lifetime_seconds and max_branch_ttl_seconds must be between 1 and {MAX_TTL_SECONDS}"
         )));
     }
+    if let Some(template) = template {
+        let (TokenScope::Branches, [database]) = (scope, &databases[..]) else {
+            return Err(Error::invalid_input(
+                "a token with a template needs the scope branches and exactly one database",
+            ));
+        };
+        find_template(controller, &*names::find_database(controller, database).await?, template).await?;
+    }
     let format_token = |seed: &str| format!("{name}:{}", derive_secret(controller, "branchline API token v1", seed));
     let build_transaction = || async {
         if controller.metadata.get_record::<TokenRecord>(name).await?.is_some() {
@@ -119,6 +159,7 @@ pub async fn create_token(controller: &Controller, request: &RequestId, options:
             created_at,
             expires_at,
             max_branch_count: *max_branch_count,
+            template: template.clone(),
             max_branch_ttl_seconds: *max_branch_ttl_seconds,
         };
         let grant = TokenGrantRecord { id: derive_grant_id(&token), expires_at };

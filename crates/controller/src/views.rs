@@ -103,15 +103,17 @@ pub async fn list_branches(
         ))
     };
     let running_computes: HashMap<_, _> = statuses.iter().filter_map(find_running).collect();
-    let listed_names: HashMap<_, _> = branches.iter().map(|branch| (branch.id, branch.name.clone())).collect();
+    let listed_names: HashMap<_, _> =
+        branches.iter().map(|branch| (branch.id, branch.get_display_name().to_owned())).collect();
     let mut views = Vec::new();
-    for branch in branches.iter().filter(|branch| branch.deleted_at.is_none()) {
+    for branch in branches.iter().filter(|branch| branch.deleted_at.is_none() && !branch.is_internal()) {
         // A purged parent contributed no WAL, so the nearest ancestor is the true parent.
         let mut parent = None;
         for id in branch.parent.into_iter().chain(branch.ancestry.first().map(|fork| fork.branch)) {
             parent = parent.or_else(|| listed_names.get(&id).cloned());
             if parent.is_none() {
-                parent = metadata.get_record::<BranchRecord>(&id).await?.map(|record| record.value.name);
+                parent =
+                    metadata.get_record::<BranchRecord>(&id).await?.map(|record| record.get_display_name().to_owned());
             }
         }
         let assignment = controller.computes.get_record(&branch.id);

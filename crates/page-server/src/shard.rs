@@ -22,6 +22,8 @@ use crate::{Node, maintenance, preload};
 pub struct OpenBranch {
     pub id: BranchId,
     pub ancestry: Vec<ForkPoint>,
+    /// See `BranchRecord::get_min_lsn`.
+    pub min_lsn: Lsn,
     pub store: Branch,
     pub fetch_pace: Arc<FetchPace>,
     /// Tells the ingest task that the `LogRecord` has changed.
@@ -35,6 +37,15 @@ pub struct OpenBranch {
 }
 
 impl OpenBranch {
+    /// A server's credential covers its branch, so this keeps a template's descendants from the raw page versions.
+    pub fn check_read_lsn(&self, lsn: Lsn) -> Result<()> {
+        let Self { id, min_lsn, .. } = *self;
+        if lsn < min_lsn {
+            return Err(Error::refused(format!("lsn={lsn} is below the masking LSN {min_lsn} of branch {id}")));
+        }
+        Ok(())
+    }
+
     /// Returns the ancestors and the branch itself, each with the LSN that it must reach for a read at `lsn`.
     pub fn list_required_lsns(&self, lsn: Lsn) -> impl Iterator<Item = (BranchId, Lsn)> {
         self.ancestry.iter().map(move |fork| (fork.branch, lsn.min(fork.position.lsn))).chain([(self.id, lsn)])
@@ -148,15 +159,17 @@ impl AttachedShard {
         if let Some(branch) = self.get_open_branch(id) {
             return Ok(branch);
         }
-        let ancestry = match self.node.branches.get_record(&id) {
-            Some(record) => record.ancestry.clone(),
-            None => self.node.context.metadata.get_required::<BranchRecord>(&id).await?.value.ancestry,
+        let record = match self.node.branches.get_record(&id) {
+            Some(record) => record,
+            None => self.node.context.metadata.get_required::<BranchRecord>(&id).await?.into(),
         };
+        let ancestry = record.ancestry.clone();
         let store = self.store.open_branch(id, &ancestry).await?;
         let (fetch_pace, log_change, writer_lock, repair_lock, is_waiting_for_flush) = Default::default();
         let branch = Arc::new(OpenBranch {
             id,
             ancestry,
+            min_lsn: record.get_min_lsn(),
             store,
             fetch_pace,
             log_change,

@@ -5,8 +5,9 @@ use branchline_types::{Result, Timestamp};
 use reqwest::Method;
 
 use super::Session;
+use super::branch::parse_qualified_branch;
 use crate::output::{format_list, format_optional, format_table};
-use crate::values::{parse_name, parse_seconds, parse_time};
+use crate::values::{BranchName, parse_name, parse_seconds, parse_time};
 
 #[derive(clap::Subcommand)]
 pub enum TokenCommand {
@@ -20,6 +21,9 @@ pub enum TokenCommand {
         /// Limit it to this database; repeatable [default: all databases]
         #[arg(long = "database", value_name = "NAME", value_parser = parse_name)]
         databases: Vec<String>,
+        /// Make this template its default and only source, apart from its own branches; it needs --scope branches
+        #[arg(long, value_name = "DATABASE/TEMPLATE", value_parser = parse_qualified_branch)]
+        from: Option<BranchName>,
         /// Make it and its branch logins stop working after this time [default: never]
         #[arg(long, value_name = "DURATION", value_parser = parse_seconds)]
         expires_in: Option<u64>,
@@ -43,11 +47,14 @@ impl TokenCommand {
     pub async fn run_command(self, session: &Session) -> Result<()> {
         let client = session.location.create_api_client()?;
         match self {
-            Self::Create { name, scope, databases, expires_in, max_branches, max_ttl } => {
+            Self::Create { name, scope, mut databases, from, expires_in, max_branches, max_ttl } => {
+                databases
+                    .extend(from.as_ref().map(|from| from.database.clone()).filter(|name| !databases.contains(name)));
                 let options = CreateToken {
                     name,
                     scope,
                     databases,
+                    template: from.map(|from| from.branch),
                     lifetime_seconds: expires_in,
                     max_branch_count: max_branches,
                     max_branch_ttl_seconds: max_ttl,
@@ -69,7 +76,11 @@ impl TokenCommand {
 }
 
 fn format_token(token: &Token) -> [String; 7] {
-    let databases = if token.databases.is_empty() { "all".to_owned() } else { format_list(&token.databases) };
+    let databases = match (&token.template, &token.databases[..]) {
+        (_, []) => "all".to_owned(),
+        (None, databases) => format_list(databases),
+        (Some(template), databases) => format!("{}/{template}", format_list(databases)),
+    };
     [
         token.name.clone(),
         format!("{:?}", token.scope).to_lowercase(),

@@ -99,7 +99,7 @@ pub fn format_resolved_target(target: Target, branch: &Branch) -> String {
     if let (Target::Now, Some(time)) = (target, branch.parent_time) { Target::Time(time) } else { target }.to_string()
 }
 
-fn parse_qualified_branch(text: &str) -> Result<BranchName> {
+pub fn parse_qualified_branch(text: &str) -> Result<BranchName> {
     if text.contains('/') {
         text.parse()
     } else {
@@ -122,7 +122,7 @@ impl BranchCommand {
                 let origin = format!("{name} from {parent} {target}");
                 let request = CreateBranch {
                     name: name.branch.clone(),
-                    parent: Some(parent.branch.clone()),
+                    parent: from.as_ref().map(|_| parent.branch.clone()),
                     target,
                     ttl_seconds: ttl,
                     cache_bytes: cache_size,
@@ -131,7 +131,8 @@ impl BranchCommand {
                 let path = ["databases", &name.database, "branches"];
                 let branch =
                     show_spinner(format!("Creating {origin}"), client.send_body(Method::POST, &path, &request)).await?;
-                output.print_result(&branch, |branch| {
+                output.print_result(&branch, |branch: &Branch| {
+                    let parent = BranchName { branch: branch.parent.clone().unwrap_or(parent.branch), ..parent };
                     format!(
                         "Created {name} from {parent} {}.\n\n{}",
                         format_resolved_target(target, branch),

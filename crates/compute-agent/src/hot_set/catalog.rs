@@ -76,7 +76,7 @@ fn find_last_entry_before(entries: &[Entry], target_lsn: Lsn, target_time: Optio
 pub async fn load_hot_set(context: &NodeContext, branch: BranchId, lsn: Lsn, order: PageOrder) -> Result<Vec<HotPage>> {
     let record = context.metadata.get_required::<BranchRecord>(&branch).await?;
     let mut fork_time = record.parent_time;
-    let forks = record.ancestry.iter().take(MAX_ANCESTOR_COUNT);
+    let forks = record.ancestry.iter().take(MAX_ANCESTOR_COUNT).filter(|fork| fork.position.lsn > record.get_min_lsn());
     let ancestors = forks.map(|fork| (fork.branch, fork.position.lsn, fork_time.take()));
     let listings = std::iter::once((branch, lsn, None)).chain(ancestors).map(|(branch, lsn, time)| async move {
         let entries = list_entries(context, branch).await?;

@@ -29,6 +29,8 @@ pub struct CreateToken {
     /// Names of the databases that the token reaches. Empty means all.
     #[serde(default)]
     pub databases: Vec<String>,
+    /// The token's default and only source, apart from its own branches. `databases` must list the template's alone.
+    pub template: Option<String>,
     /// The token and its branch logins stop working after this time. By default they never do.
     pub lifetime_seconds: Option<u64>,
     /// The most branches that the token can own at a time.
@@ -43,6 +45,7 @@ pub struct Token {
     pub name: String,
     pub scope: TokenScope,
     pub databases: Vec<String>,
+    pub template: Option<String>,
     #[schema(value_type = String, format = DateTime)]
     pub created_at: Timestamp,
     #[schema(value_type = Option<String>, format = DateTime)]

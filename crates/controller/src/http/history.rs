@@ -23,10 +23,14 @@ pub fn build_routes() -> OpenApiRouter<Arc<Controller>> {
 )]
 async fn search_history(
     State(controller): Shared,
+    axum::Extension(caller): axum::Extension<crate::tokens::Caller>,
     Path((database, branch)): Path<(String, String)>,
     QueryString(query): QueryString<HistoryQuery>,
 ) -> ApiResult<History> {
     let database = find_database(&controller, &database).await?;
+    if caller.get_template().is_some() {
+        caller.check_source(&*find_branch_without_waiting(&controller, &database, &branch).await?)?;
+    }
     if branch == WRITES_BRANCH {
         return Ok(Json(production_history::search_history(&controller, &database, query).await?));
     }

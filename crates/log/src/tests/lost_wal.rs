@@ -55,6 +55,7 @@ async fn create_child(cluster: &Cluster, branch: BranchId, position: LogPosition
         scheduled_jobs: Default::default(),
         owner: None,
         password_suffix: None,
+        masking: None,
         postgres_directory: None,
         cache_bytes: None,
         deleted_at: None,

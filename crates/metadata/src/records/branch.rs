@@ -2,7 +2,9 @@
 
 use std::path::PathBuf;
 
-use branchline_types::{BranchId, ComputeId, DatabaseId, ForkPoint, Lsn, ScheduledJobs, Secret, Timestamp};
+use branchline_types::{
+    BranchId, ComputeId, DatabaseId, ForkPoint, LogPosition, Lsn, ScheduledJobs, Secret, Timestamp,
+};
 use serde::{Deserialize, Serialize};
 
 use super::DatabaseRecord;
@@ -43,8 +45,35 @@ pub struct BranchRecord {
     /// The cache size of this branch's servers, if the user chose one.
     pub cache_bytes: Option<u64>,
     pub deleted_at: Option<Timestamp>,
+    /// Set for a template's own branches and for all of their descendants. It is immutable.
+    #[serde(default)]
+    pub masking: Option<Masking>,
 }
 define_record!(BranchRecord, "branches", BranchId, |branch| branch.id);
+
+/// Starts the name of a template's own branches. No valid name has it, so no request or connection can name them.
+pub const INTERNAL_NAME_PREFIX: char = '+';
+
+/// A branch's relation to a template.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Masking {
+    /// The copy that a job is masking. It has raw data, and admits no client.
+    Running,
+    /// One version of a template. It never has a server or WAL.
+    Frozen(MaskedOrigin),
+    /// A branch whose parent is the template.
+    Child(MaskedOrigin),
+    /// A branch whose parent is a `Child` or another `Descendant`.
+    Descendant(MaskedOrigin),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MaskedOrigin {
+    pub template: String,
+    /// The end of the masking. Earlier WAL and page versions hold raw data, so no read or fork may go below it.
+    pub position: LogPosition,
+}
 
 /// Returns the cache size of a branch without `cache_bytes`.
 pub fn get_default_cache_bytes(database: &DatabaseRecord, is_test_branch: bool) -> u64 {
@@ -57,6 +86,34 @@ impl BranchRecord {
 
     pub fn has_lost_history(&self) -> bool {
         self.deleted_at == Some(Self::LOST_HISTORY_TIME)
+    }
+
+    pub fn get_masked_origin(&self) -> Option<&MaskedOrigin> {
+        match self.masking.as_ref()? {
+            Masking::Running => None,
+            Masking::Frozen(origin) | Masking::Child(origin) | Masking::Descendant(origin) => Some(origin),
+        }
+    }
+
+    /// Returns `masking` for a new branch of this one.
+    pub fn derive_child_masking(&self) -> Option<Masking> {
+        let origin = self.get_masked_origin()?.clone();
+        Some(if self.is_internal() { Masking::Child(origin) } else { Masking::Descendant(origin) })
+    }
+
+    /// Returns the least LSN at which the branch may be read or forked.
+    pub fn get_min_lsn(&self) -> Lsn {
+        self.get_masked_origin().map_or(Lsn::ZERO, |origin| origin.position.lsn)
+    }
+
+    /// An internal branch belongs to a template, and has no `BranchNameRecord`.
+    pub fn is_internal(&self) -> bool {
+        matches!(self.masking, Some(Masking::Running | Masking::Frozen(_)))
+    }
+
+    /// Returns the template's name for an internal branch.
+    pub fn get_display_name(&self) -> &str {
+        self.name.trim_start_matches(INTERNAL_NAME_PREFIX)
     }
 
     /// Returns `None` if the record that ends at `lsn` is in the branch's own log.

@@ -89,7 +89,7 @@ impl PageBatch {
             }
             let Some(branch) = shard.get_open_branch(request.branch) else { return false };
             let lsn = select_read_lsn(request, &branch);
-            if !branch.store.has_reached_lsn(lsn) {
+            if lsn < branch.min_lsn || !branch.store.has_reached_lsn(lsn) {
                 return false;
             }
             self.lsn = self.lsn.min(lsn);
@@ -131,6 +131,7 @@ async fn read_shard_pages(
     let _permit = if request.is_background { shard.node.background_read_permits.acquire().await.ok() } else { None };
     // Cleanup can have passed `not_modified_since` during the wait.
     let lsn = select_read_lsn(request, &branch);
+    branch.check_read_lsn(lsn)?;
     let values = match classify_request(request) {
         // Redo and reads of the disk cache do not yield. On the runtime's threads, a warming's batches would delay
         // ingest, new connections and every demand read that waits for an LSN or the object store.

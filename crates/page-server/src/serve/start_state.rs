@@ -23,6 +23,7 @@ pub async fn read_start_state(attachments: &Attachments, target: ShardTarget) ->
     shard
         .run_while_attached(async {
             let branch = shard.open_branch(target.branch).await?;
+            branch.check_read_lsn(target.lsn)?;
             shard.wait_for_lsn(&branch, target.lsn).await?;
             load_start_state(&branch.store, &shard.filter, target.lsn).await
         })

@@ -194,6 +194,7 @@ impl Storage {
             scheduled_jobs: Default::default(),
             owner: None,
             password_suffix: None,
+            masking: None,
             deleted_at: None,
         });
     }

@@ -83,6 +83,7 @@ fn build_branch_record(id: BranchId, ancestry: Vec<ForkPoint>) -> BranchRecord {
         allows_outbound: false,
         scheduled_jobs: Default::default(),
         password_suffix: None,
+        masking: None,
         postgres_directory: None,
         deleted_at: None,
     }
