@@ -80,6 +80,9 @@ and between two batches the key was absent.
 tables. The shim now tests each statement's open targets, and only after a match or a `COPY` reads the transaction's locks and logs those
 tables' OIDs. That record does not make a commit wait for the log.
 
+A subscription writes without statements, and earlier releases logged nothing, so the first version printed a warning whenever such a table existed.
+Workers now always read their locks. Each log records where this release's WAL begins, and an earlier commit is refused until every such table is skipped.
+
 ## What failed
 
 - A rewriting `ALTER TABLE` logs every row as an insertion. With its catalogs skipped, the reversal deleted them all. A table is now refused if the mistake

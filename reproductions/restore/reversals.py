@@ -254,6 +254,27 @@ def check_small_write_without_wal_is_refused_by_name(context):
 
 
 @define_case(timeout_seconds=240)
+def check_subscribed_write_without_wal_is_refused_by_name(context):
+    """Trigger: a subscription's transaction writes an unlogged table. Control: it writes only a logged one."""
+    publisher_uri = start_stock_server(context, settings="-c wal_level=logical")
+    run_query(publisher_uri, "CREATE TABLE visits (id int); CREATE TABLE notes (id int)")
+    run_query(publisher_uri, "CREATE PUBLICATION changes FOR ALL TABLES")
+    shop = create_shop(context, 1, "CREATE UNLOGGED TABLE visits (id int); CREATE TABLE notes (id int)")
+    shop.run_writes(f"CREATE SUBSCRIPTION changes CONNECTION '{publisher_uri}' PUBLICATION changes")
+    unlogged_insert = "INSERT INTO visits VALUES (1)" * context.should_inject_fault
+    list_unsynchronized = "SELECT 1 FROM pg_subscription_rel WHERE srsubstate <> 'r'"
+    require_condition(wait_until(lambda: not shop.run_writes(list_unsynchronized), 60), "the first copy has not ended")
+    run_query(publisher_uri, f"INSERT INTO notes VALUES (1); {unlogged_insert}")
+    query = "SELECT xmin::text FROM notes"
+    require_condition(wait_until(lambda: shop.run_writes(query), 60), "the subscription has applied no row")
+    [(xid,)] = shop.run_writes(query)
+    if context.should_inject_fault:
+        assert_refusal(shop, xid, "--skip-table public.visits")
+    else:
+        assert_equal("counts", sum_rows(run_reversal(shop, [xid])[0], "clean"), [1])
+
+
+@define_case(timeout_seconds=240)
 def check_counters_stay_exact_beside_increments(context):
     """Trigger: four clients increment ten of the damaged counters during each reversal. Control: no client does."""
     shop = create_shop(context, 5000, "ALTER TABLE orders ADD version int DEFAULT 0")

@@ -18,7 +18,7 @@ def get_program_path(name):
     return Path(os.environ["POSTGRES_BIN_DIR"], name)
 
 
-def start_stock_server(context, port=STOCK_PORT):
+def start_stock_server(context, port=STOCK_PORT, settings=""):
     """Return the URI of a new stock PostgreSQL server."""
     directory = Path(tempfile.mkdtemp(prefix="stock-"))
     context.callback(shutil.rmtree, directory, ignore_errors=True)
@@ -31,7 +31,7 @@ def start_stock_server(context, port=STOCK_PORT):
         subprocess.run(command, user=user, cwd=directory, check=True, stdout=subprocess.DEVNULL, timeout=60)
 
     run_program("initdb", "--username=postgres", "--auth=trust", "--encoding=UTF8", "--no-locale", "--no-sync")
-    options = f"-p {port} -k {directory} -c timezone=UTC -c max_prepared_transactions=10"
+    options = f"-p {port} -k {directory} -c timezone=UTC -c max_prepared_transactions=10 {settings}"
     run_program("pg_ctl", "-o", options, "-l", str(directory / "server.log"), "start")
     context.callback(run_program, "pg_ctl", "-m", "fast", "stop")
     return f"postgresql://postgres@127.0.0.1:{port}/postgres"

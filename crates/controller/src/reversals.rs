@@ -1,12 +1,13 @@
 //! Finds the transactions of a `diff` or a `revert` in the history, and runs its job.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 
 use branchline_jobs::{JobKind, JobTask};
-use branchline_metadata::records::{BranchRecord, DatabaseRecord};
+use branchline_metadata::records::{BranchRecord, DatabaseRecord, LogRecord};
 use branchline_revert::{DiffTask, RevertTask, TransactionSet};
 use branchline_rpc::calls::history::GetNextXid;
-use branchline_types::{Error, ErrorKind, Lsn, Result, TableChange};
+use branchline_types::{BranchId, Error, ErrorKind, Lsn, Result, TableChange};
 use futures::{StreamExt, TryStreamExt, stream};
 
 use crate::api::{
@@ -136,6 +137,18 @@ async fn find_start_lsn(
     }
 }
 
+/// Tells whether a release before 0.2.0 wrote any of `range`. `logs` has each log of the history with its last LSN.
+async fn lacks_unlogged_history(controller: &Controller, logs: &[(BranchId, Lsn)], range: Range<Lsn>) -> Result<bool> {
+    for (branch, log_end_lsn) in &logs[logs.partition_point(|(_, log_end_lsn)| *log_end_lsn <= range.start)..] {
+        let log = controller.metadata.get_required::<LogRecord>(branch).await?;
+        let history_start = log.unlogged_history_start.unwrap_or(Lsn::MAX);
+        if range.start.max(log.start.lsn) < range.end.min(*log_end_lsn).min(history_start) {
+            return Ok(true);
+        }
+    }
+    Ok(false)
+}
+
 async fn locate_transactions(
     controller: &Controller,
     database: &DatabaseRecord,
@@ -145,13 +158,18 @@ async fn locate_transactions(
     let oldest = entries.iter().min_by_key(|entry| entry.xid).expect("a selection has an entry");
     let forks = source.ancestry.iter().rev().map(|fork| (fork.branch, fork.position.lsn));
     let tables = entries.iter().flat_map(|entry| &entry.changes).filter_map(|change| change.table.clone());
+    let listed_tables = Vec::from_iter(BTreeSet::from_iter(tables));
+    let logs = Vec::from_iter(forks.chain([(source.id, Lsn::MAX)]));
+    let start_lsn = Box::pin(find_start_lsn(controller, database, source, oldest.xid, entries[0].lsn)).await?;
+    let end_lsn = entries[entries.len() - 1].lsn;
     Ok(TransactionSet {
         xids: entries.iter().map(|entry| entry.xid).collect(),
-        end_lsn: entries[entries.len() - 1].lsn,
-        logs: forks.chain([(source.id, Lsn::MAX)]).collect(),
+        start_lsn,
+        end_lsn,
         wal_segment_bytes: database.wal_segment_bytes,
-        listed_tables: Vec::from_iter(BTreeSet::from_iter(tables)),
-        start_lsn: Box::pin(find_start_lsn(controller, database, source, oldest.xid, entries[0].lsn)).await?,
+        listed_tables,
+        lacks_unlogged_history: lacks_unlogged_history(controller, &logs, start_lsn..end_lsn).await?,
+        logs,
     })
 }
 

@@ -42,5 +42,5 @@ pub async fn run_diff(context: &JobContext, task: DiffTask) -> Result<DiffReport
         let chain = mistake.get_chain(index);
         context.write_output(&mistake.describe_row(&chain, get_status(&chain), values.read_row(index)?))?;
     }
-    Ok(DiffReport { tables: tables.into_values().collect(), warnings: mistake.warnings.clone() })
+    Ok(DiffReport { tables: tables.into_values().collect() })
 }

@@ -39,7 +39,6 @@ pub struct Mistake<'a> {
     /// The selected tables in that state.
     pub tables: Tables,
     pub truncated_tables: &'a [Oid],
-    pub warnings: Vec<String>,
     pub tracker: RefCell<ChainTracker>,
     /// The first and the last state, which nearly every job reads.
     pub snapshots: HashMap<StateIndex, Snapshot<'a>>,
@@ -121,6 +120,13 @@ impl<'a> Mistake<'a> {
 
         let mut unlogged_tables = catalog::list_unlogged_tables(&session).await?;
         unlogged_tables.retain(|table| is_selected(&table.lineage));
+        if transactions.lacks_unlogged_history && !unlogged_tables.is_empty() {
+            let flags = Vec::from_iter(unlogged_tables.iter().map(|table| format!("--skip-table {}", table.name)));
+            return Err(Error::refused(format!(
+                "releases before 0.2.0 did not record which foreign or unlogged tables a transaction wrote; pass {}",
+                flags.join(" ")
+            )));
+        }
         if let Some(table) = unlogged_tables
             .iter()
             .find(|table| written_oids.contains(&table.oid) || transactions.listed_tables.contains(&table.listed_name))
@@ -130,28 +136,13 @@ impl<'a> Mistake<'a> {
                 table.name
             )));
         }
-        let unlogged_names: Vec<_> = unlogged_tables.iter().take(10).map(|table| table.name.as_str()).collect();
-        let warnings = Vec::from_iter((!unlogged_names.is_empty()).then(|| {
-            let names = unlogged_names.join(", ");
-            format!("A subscription, or a release before 0.2.0, may have left no record of its changes of: {names}.")
-        }));
 
         let roles = tables.values().flat_map(|table| list_files(table, database)).collect();
         let reverting_job = matches!(purpose, Purpose::Revert { .. }).then(|| context.id.clone());
         let tracker = ChainTracker::new(&commits, roles, reverting_job).into();
         let reader = WalReader::new(&context.host.log, transactions)?.into();
-        let mistake = Self {
-            context,
-            database,
-            session,
-            tables,
-            truncated_tables,
-            warnings,
-            tracker,
-            snapshots,
-            commits,
-            reader,
-        };
+        let mistake =
+            Self { context, database, session, tables, truncated_tables, tracker, snapshots, commits, reader };
         mistake.add_truncated_rows().await?;
         mistake.follow_chains(transactions.end_lsn).await?;
         mistake.refuse_inexact_changes(&created)?;

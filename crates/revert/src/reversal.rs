@@ -149,5 +149,5 @@ fn write_report(mistake: &Mistake, values: &RowValues, outcome: &Outcome, applie
     }
     let xids = list_own_xids(mistake);
     let xid = xids.first().copied().filter(|_| xids.len() == 1);
-    Ok(RevertReport { applied, tables: tables.into_values().collect(), xid, warnings: mistake.warnings.clone() })
+    Ok(RevertReport { applied, tables: tables.into_values().collect(), xid, warnings: Vec::new() })
 }

@@ -19,6 +19,8 @@ pub struct TransactionSet {
     pub wal_segment_bytes: u32,
     /// The tables that `history` lists for them, as `SCHEMA.NAME` without quotes.
     pub listed_tables: Vec<String>,
+    /// A release before 0.2.0 may have run one of them, and did not name the unlogged and foreign tables that it wrote.
+    pub lacks_unlogged_history: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -62,7 +64,6 @@ pub struct RevertTransactions {
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct DiffReport {
     pub tables: Vec<TableDiff>,
-    pub warnings: Vec<String>,
 }
 
 /// A partitioned table counts as one table.

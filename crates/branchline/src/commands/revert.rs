@@ -135,7 +135,6 @@ impl DiffArguments {
         #[derive(Serialize)]
         struct DiffResult {
             tables: Vec<TableDiff>,
-            warnings: Vec<String>,
             rows: Vec<RowReport>,
         }
         let (client, database) = (session.location.create_api_client()?, &self.branch.database);
@@ -155,7 +154,7 @@ impl DiffArguments {
         };
         visit_output_lines(&client, database, output, add_line).await?;
         file.flush()?;
-        session.output.print_result(&DiffResult { tables: report.tables, warnings: report.warnings, rows }, |result| {
+        session.output.print_result(&DiffResult { tables: report.tables, rows }, |result| {
             let list_counts = |table: &TableDiff| [table.inserted_rows, table.updated_rows, table.deleted_rows];
             let counts =
                 result.tables.iter().map(|table| format_counts(&table.database, &table.name, list_counts(table)));
@@ -169,7 +168,6 @@ impl DiffArguments {
                     result.rows.len()
                 ));
             }
-            lines.extend(result.warnings.iter().map(|warning| escape_text(warning)));
             lines.join("\n").trim_end().to_owned()
         })
     }

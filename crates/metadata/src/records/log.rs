@@ -123,6 +123,10 @@ pub struct LogRecord {
     /// The end of the WAL that an earlier release wrote. Transactions that are prepared there end under this release.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub upgrade_lsn: Option<Lsn>,
+    /// Commits after this LSN name the unlogged and foreign tables that they wrote. Before 0.2.0 they did not, so it is `None` in
+    /// those releases' logs until the next epoch opens.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub unlogged_history_start: Option<Lsn>,
 }
 define_record!(LogRecord, "logs", BranchId, |log| log.branch);
 
@@ -139,6 +143,7 @@ impl LogRecord {
             incarnation: Incarnation::default(),
             sequence_history_start: Some(start.lsn),
             upgrade_lsn: None,
+            unlogged_history_start: Some(start.lsn),
         }
     }
 
@@ -200,6 +205,7 @@ impl LogRecord {
     pub fn open_epoch(&mut self, epoch: Epoch, archived_lsn: Lsn) {
         assert_eq!((epoch.number, epoch.start), (self.get_next_number(), self.get_next_start()));
         self.upgrade_lsn = self.get_upgrade_lsn();
+        self.unlogged_history_start.get_or_insert(epoch.start.get_lsn());
         self.sequence_history_start = Some(self.get_sequence_history_start());
         self.epochs.retain(|old| old.end.is_some_and(|end| end.get_lsn() > archived_lsn.max(self.start.lsn)));
         self.epochs.push(epoch);

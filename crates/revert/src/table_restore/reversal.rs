@@ -66,8 +66,13 @@ pub async fn run_table_reversal(context: &JobContext, task: RevertTask) -> Resul
     if files.iter().any(|file| !catalog_files.contains(&file.number)) {
         return Err(build_refusal("the transaction also wrote rows"));
     }
-    if let Some(table) = list_unlogged_tables(&later).await?.iter().find(|table| unlogged_tables.contains(&table.oid)) {
-        return Err(build_refusal(&format!("the transaction also wrote rows of {}", table.name)));
+    for table in list_unlogged_tables(&later).await? {
+        if unlogged_tables.contains(&table.oid) {
+            return Err(build_refusal(&format!("the transaction also wrote rows of {}", table.name)));
+        }
+        if task.transactions.lacks_unlogged_history {
+            return Err(build_refusal(&format!("its release did not record whether it wrote {}", table.name)));
+        }
     }
     let (old_files, new_files) = tokio::try_join!(list_table_files(&source), list_table_files(&later))?;
     let changed_tables = old_files.iter().filter(|(oid, file)| new_files.get(oid) != Some(file)).map(|(&oid, _)| oid);

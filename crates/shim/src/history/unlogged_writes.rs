@@ -1,7 +1,8 @@
 //! Logs which tables a transaction has written without heap records in the WAL, so that `revert` can refuse them by name.
 //!
-//! Its `ROW EXCLUSIVE` locks list them, without those of rolled-back subtransactions. The locks are read only after a statement
-//! that has such a target, or after a `COPY`, whose targets pass no hook.
+//! Its `ROW EXCLUSIVE` locks list them, without those of rolled-back subtransactions. A client's backend reads the locks only after a
+//! statement that has such a target, or after a `COPY`, whose targets pass no hook. Workers, such as a subscription's, write without
+//! statements, so they always read them.
 
 use std::mem::ManuallyDrop;
 use std::sync::atomic::AtomicBool;
@@ -58,7 +59,7 @@ pub fn clear_state() {
 
 /// Runs just before a transaction with an XID commits or prepares.
 pub fn log_tables() {
-    if !MAY_HAVE_WRITES.load(Relaxed) {
+    if !MAY_HAVE_WRITES.load(Relaxed) && read_global!(MyBackendType) == sys::B_BACKEND {
         return;
     }
     // An error leaks the list.
