@@ -8,7 +8,7 @@ use std::process::Command;
 
 use branchline_compute_shared::{EARLY_RELEASE_SETTING, PIPELINED_COMMIT_SETTING};
 use branchline_shim_launcher::ENFORCED_SETTINGS;
-use branchline_types::{Error, PAGE_SIZE, Result};
+use branchline_types::{ALLOWED_EXTENSIONS_SETTING, Error, PAGE_SIZE, Result};
 
 use crate::directory::{SOCKET_DIRECTORY, ServerDirectory};
 
@@ -99,6 +99,13 @@ fn check_setting(name: &str, value: &str) -> Result<()> {
             return Ok(());
         }
         "must be on or off"
+    } else if key == ALLOWED_EXTENSIONS_SETTING {
+        let is_name =
+            |name: &str| name.trim().bytes().all(|byte| byte.is_ascii_alphanumeric() || b"_-".contains(&byte));
+        if value.split(',').all(is_name) {
+            return Ok(());
+        }
+        "must be a list of extension names, such as vector,postgis"
     } else if is_managed(name) {
         "is managed by Branchline"
     } else {

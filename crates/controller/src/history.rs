@@ -203,7 +203,17 @@ fn convert_commit(
 ) -> HistoryEntry {
     let convert_change = |TableChange { action, table, row_count }| {
         let previous_value = row_count.filter(|_| action == TableChange::SETVAL_ACTION).map(|bits| bits as i64);
-        HistoryChange { action, table, row_count: row_count.filter(|_| previous_value.is_none()), previous_value }
+        let (action, detail) = match action.split_once(TableChange::DETAIL_SEPARATOR) {
+            Some((action, detail)) => (action.to_owned(), Some(detail.to_owned())),
+            None => (action, None),
+        };
+        HistoryChange {
+            action,
+            detail,
+            table,
+            row_count: row_count.filter(|_| previous_value.is_none()),
+            previous_value,
+        }
     };
     HistoryEntry {
         branch,

@@ -9,7 +9,7 @@ use branchline_metadata::records::{
 use branchline_metadata::{Record, Versioned};
 use branchline_types::{BranchId, DatabaseId, Error, NodeName, Result};
 
-use crate::api::WRITES_BRANCH;
+use crate::api::{NAME_RULE, WRITES_BRANCH};
 use crate::controller::Controller;
 
 const MAX_NAME_BYTES: usize = 63;
@@ -24,10 +24,7 @@ pub fn validate_name(kind: &str, name: &str) -> Result<()> {
     if has_valid_start && has_valid_bytes && name.len() <= MAX_NAME_BYTES {
         return Ok(());
     }
-    Err(Error::invalid_input(format!(
-        "{kind} name {name:?} is invalid: use 1 to {MAX_NAME_BYTES} ASCII letters, digits, '-', '_' or '.', \
-         starting with a letter or digit"
-    )))
+    Err(Error::invalid_input(format!("{kind} name {name:?} is invalid: {NAME_RULE}")))
 }
 
 pub async fn find_database(controller: &Controller, name: &str) -> Result<Versioned<DatabaseRecord>> {
@@ -82,9 +79,17 @@ pub async fn get_live_branch(controller: &Controller, id: BranchId) -> Result<Ve
         controller.metadata.get_record::<BranchRecord>(&id),
         controller.metadata.get_record::<DatabaseRecord>(&database)
     )?;
-    branch
-        .filter(|branch| branch.deleted_at.is_none() && database.is_some_and(|database| database.deleted_at.is_none()))
-        .ok_or_else(|| Error::not_found(format!("branch {id} was deleted")))
+    let Some((branch, database)) = branch.zip(database) else {
+        return Err(Error::not_found(format!("branch {id} was deleted")));
+    };
+    let cause = match (branch.deleted_at, branch.expires_at) {
+        (None, _) if database.deleted_at.is_none() => return Ok(branch),
+        (Some(deleted_at), Some(expires_at)) if expires_at <= deleted_at => {
+            format!(", because it expired at {expires_at}")
+        }
+        _ => String::new(),
+    };
+    Err(Error::not_found(format!("branch {}/{} was deleted{cause}", database.name, branch.name)))
 }
 
 pub async fn find_endpoint(

@@ -89,10 +89,11 @@ impl RouteName {
         for (_, options) in parameters.iter_mut().filter(|(name, _)| name == b"options") {
             *options = extract_reserved_options(options, &mut settings);
         }
-        let mut routes = settings.iter().map(|(name, value)| Self::parse_setting(name, value));
-        let first = routes.next().transpose()?.or_else(|| host_route.clone());
-        let second = routes.next().transpose()?.or(host_route.filter(|route| Some(route) != first.as_ref()));
-        match (first, second) {
+        let routes = settings.iter().map(|(name, value)| Self::parse_setting(name, value));
+        let mut routes: Vec<_> = routes.chain(host_route.map(Ok)).collect::<SqlResult<_>>()?;
+        routes.dedup();
+        let mut routes = routes.into_iter();
+        match (routes.next(), routes.next()) {
             (Some(first), Some(second)) => Err(build_refusal(format!("the connection names {first} and {second}"))),
             (Some(route), None) => Ok(route),
             (None, _) => Self::extract_user_suffix(parameters).ok_or_else(|| {
@@ -172,6 +173,7 @@ mod tests {
             (&[("options", "-c branchline.branch=shop/test")][..], r#"branch shop/test [""]"#),
             (&[("options", r"-c a=b\ c --branchline.branch=shop -e")], r#"endpoint shop/writes ["-c a=b\\ c -e"]"#),
             (&[("options", "-cBranchline.Endpoint=shop/reads"), ("user", "a@b")], r#"endpoint shop/reads ["", "a@b"]"#),
+            (&[("options", "-c branchline.branch=a/b -c branchline.branch=a/b")], r#"branch a/b [""]"#),
             (&[("branchline.endpoint", "shop/reads")], "endpoint shop/reads []"),
             (&[("user", "a@example.com@shop/test")], r#"branch shop/test ["a@example.com"]"#),
             (&[("user", "a@shop+reads")], r#"endpoint shop/reads ["a"]"#),

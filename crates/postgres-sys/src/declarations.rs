@@ -4,6 +4,7 @@ declare_postgres_interface! {
     integers {
         AclMode = u64;
         AclResult = c_uint;
+        AlterTableType = c_uint;
         AttrNumber = i16;
         BackendType = c_uint;
         BlockNumber = u32;
@@ -55,6 +56,20 @@ declare_postgres_interface! {
         ACL_EXECUTE: AclMode;
         ACL_UPDATE: AclMode;
         ATTNUM: c_int;
+        AT_AddColumn: AlterTableType;
+        AT_AddConstraint: AlterTableType;
+        AT_AlterColumnType: AlterTableType;
+        AT_AttachPartition: AlterTableType;
+        AT_ChangeOwner: AlterTableType;
+        AT_ColumnDefault: AlterTableType;
+        AT_DetachPartition: AlterTableType;
+        AT_DisableRowSecurity: AlterTableType;
+        AT_DisableTrig: AlterTableType;
+        AT_DropColumn: AlterTableType;
+        AT_DropConstraint: AlterTableType;
+        AT_DropNotNull: AlterTableType;
+        AT_SetNotNull: AlterTableType;
+        AT_SetUnLogged: AlterTableType;
         AccessExclusiveLock: c_int;
         AccessShareLock: c_int;
         Anum_pg_attribute_attname: AttrNumber;
@@ -233,6 +248,7 @@ declare_postgres_interface! {
         PGC_BACKEND: GucContext;
         PGC_POSTMASTER: GucContext;
         PGC_REAL: c_uint;
+        PGC_SIGHUP: GucContext;
         PGC_SUSET: GucContext;
         PGC_S_ARGV: GucSource;
         PGC_S_DATABASE_USER: GucSource;
@@ -411,7 +427,8 @@ declare_postgres_interface! {
 
     structures {
         AlterSystemStmt { setstmt: *mut VariableSetStmt }
-        AlterTableStmt { relation: *mut RangeVar }
+        AlterTableCmd { subtype: AlterTableType, name: *mut c_char, def: *mut Node }
+        AlterTableStmt { relation: *mut RangeVar, cmds: *mut List }
         BTArrayKeyInfo { scan_key: c_int, num_elems: c_int, elem_values: *mut Datum, cur_elem: c_int }
         BTReadPageState { continuescan: bool }
         BTScanInsertData { keysz: c_int }
@@ -439,6 +456,7 @@ declare_postgres_interface! {
         }
         CatCList { nkeys: short }
         CatCTup { c_list: *mut CatCList, my_cache: *mut CatCache }
+        ColumnDef { colname: *mut c_char }
         CatCache {
             id: c_int, cc_nbuckets: c_int, cc_tupdesc: *mut TupleDescData, cc_bucket: *mut dlist_head, cc_nkeys: c_int,
             cc_nlbuckets: c_int, cc_lbucket: *mut dlist_head

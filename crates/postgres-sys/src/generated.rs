@@ -6,6 +6,20 @@ pub const ACLCHECK_OK: AclResult = 0;
 pub const ACL_EXECUTE: AclMode = 128;
 pub const ACL_UPDATE: AclMode = 4;
 pub const ATTNUM: c_int = 7;
+pub const AT_AddColumn: AlterTableType = 0;
+pub const AT_AddConstraint: AlterTableType = 16;
+pub const AT_AlterColumnType: AlterTableType = 24;
+pub const AT_AttachPartition: AlterTableType = 59;
+pub const AT_ChangeOwner: AlterTableType = 26;
+pub const AT_ColumnDefault: AlterTableType = 2;
+pub const AT_DetachPartition: AlterTableType = 60;
+pub const AT_DisableRowSecurity: AlterTableType = 55;
+pub const AT_DisableTrig: AlterTableType = 40;
+pub const AT_DropColumn: AlterTableType = 13;
+pub const AT_DropConstraint: AlterTableType = 22;
+pub const AT_DropNotNull: AlterTableType = 4;
+pub const AT_SetNotNull: AlterTableType = 5;
+pub const AT_SetUnLogged: AlterTableType = 30;
 pub const AccessExclusiveLock: c_int = 8;
 pub const AccessShareLock: c_int = 1;
 pub const Anum_pg_attribute_attname: AttrNumber = 2;
@@ -184,6 +198,7 @@ pub const PERFORM_DELETION_INTERNAL: c_int = 1;
 pub const PGC_BACKEND: GucContext = 4;
 pub const PGC_POSTMASTER: GucContext = 1;
 pub const PGC_REAL: c_uint = 2;
+pub const PGC_SIGHUP: GucContext = 2;
 pub const PGC_SUSET: GucContext = 5;
 pub const PGC_S_ARGV: GucSource = 4;
 pub const PGC_S_DATABASE_USER: GucSource = 8;
@@ -360,8 +375,15 @@ impl AlterSystemStmt {
     pub const setstmt: Field<Self, *mut VariableSetStmt> = Field::new(8);
 }
 
+impl AlterTableCmd {
+    pub const subtype: Field<Self, AlterTableType> = Field::new(4);
+    pub const name: Field<Self, *mut c_char> = Field::new(8);
+    pub const def: Field<Self, *mut Node> = Field::new(32);
+}
+
 impl AlterTableStmt {
     pub const relation: Field<Self, *mut RangeVar> = Field::new(8);
+    pub const cmds: Field<Self, *mut List> = Field::new(16);
 }
 
 impl BTArrayKeyInfo {
@@ -447,6 +469,10 @@ impl CatCList {
 impl CatCTup {
     pub const c_list: Field<Self, *mut CatCList> = Field::new(88);
     pub const my_cache: Field<Self, *mut CatCache> = Field::new(96);
+}
+
+impl ColumnDef {
+    pub const colname: Field<Self, *mut c_char> = Field::new(8);
 }
 
 impl CatCache {

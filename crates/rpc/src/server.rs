@@ -70,7 +70,7 @@ impl<S: Clone + Send + Sync + 'static> RpcRouter<S> {
 
     /// Returns routes that require a node credential.
     pub fn into_routes(self, cluster_secret: &Secret) -> Router {
-        self.router.layer(middleware::from_fn_with_state(cluster_secret.clone(), authenticate_request))
+        self.router.route_layer(middleware::from_fn_with_state(cluster_secret.clone(), authenticate_request))
     }
 }
 

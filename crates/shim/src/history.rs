@@ -7,6 +7,7 @@
 #![allow(unsafe_code)]
 
 mod custom_plans;
+mod subcommands;
 mod unlogged_writes;
 
 use std::ffi::{c_char, c_int, c_uint, c_void};
@@ -29,6 +30,7 @@ const MIN_BATCH_ROW_COUNT: i64 = TransactionSummary::BATCH_ROW_COUNT as i64;
 /// Applies separately to changes that lose rows and to other DDL, so that the latter cannot displace the former.
 const MAX_CHANGES: usize = 100;
 const MAX_SEQUENCE_CHANGES: usize = 1000;
+const MAX_SUBCOMMANDS: usize = 20;
 const TABLE_KINDS: &[u8] = b"rpm";
 const RELATION_COMMAND_SUFFIXES: [&str; 7] =
     ["TABLE", "TABLE AS", "SELECT INTO", "VIEW", "INDEX", "SEQUENCE", "CLUSTER"];
@@ -38,6 +40,7 @@ struct Change {
     action: &'static str,
     table: Option<String>,
     row_count: Option<u64>,
+    subcommands: Vec<(sys::SubTransactionId, String)>,
 }
 
 struct Collector {
@@ -86,9 +89,22 @@ impl Collector {
                 change.row_count = change.row_count.zip(row_count).map(|(left, right)| left + right);
             }
         } else if similar_count < MAX_CHANGES {
-            self.changes.push(Change { subtransaction, action, table, row_count });
+            self.changes.push(Change { subtransaction, action, table, row_count, subcommands: Vec::new() });
         } else {
             self.is_incomplete = true;
+        }
+    }
+
+    fn add_subcommands(&mut self, action: &str, table: String, descriptions: Vec<String>) {
+        // SAFETY: it only reads a variable.
+        let subtransaction = unsafe { sys::GetCurrentSubTransactionId() };
+        let table = Some(table);
+        if let Some(change) = self.changes.iter_mut().find(|change| change.action == action && change.table == table) {
+            change.subcommands.extend(descriptions.into_iter().map(|description| (subtransaction, description)));
+            change.subcommands.truncate(MAX_SUBCOMMANDS + 1);
+            if let Some((_, excess)) = change.subcommands.get_mut(MAX_SUBCOMMANDS) {
+                *excess = "...".to_owned();
+            }
         }
     }
 
@@ -114,7 +130,7 @@ impl Collector {
     /// Removes the entry without a table that the running statement added at its start.
     fn remove_statement_entry(&mut self) {
         if std::mem::take(&mut self.has_statement_entry) {
-            self.changes.pop_if(|change| change.action == self.command && change.table.is_none());
+            self.changes.retain(|change| change.action != self.command || change.table.is_some());
         }
     }
 }
@@ -163,7 +179,10 @@ pub unsafe fn record_statement(statement: *mut sys::Node, context: sys::ProcessU
             let table = sys::RangeVarGetRelidExtended(name, sys::NoLock, sys::RVR_MISSING_OK, None, ptr::null_mut());
             // The statement has no lock yet, without which only the catalog cache is safe to read.
             if b"rp".contains(&(sys::get_rel_relkind(table) as u8)) && sys::get_rel_persistence(table) as u8 != b't' {
-                record_change(command, table, read_name(table));
+                let (schema, name) = read_name(table);
+                record_change(command, table, (schema, name));
+                let descriptions = subcommands::describe_subcommands(statement.cast());
+                lock_collector().add_subcommands(command, format_table(schema, name), descriptions);
             }
         }
     }
@@ -213,6 +232,9 @@ unsafe fn record_relation(access: sys::ObjectAccessType, relation: sys::Oid, col
         let action = match access {
             sys::OAT_TRUNCATE => "TRUNCATE",
             sys::OAT_DROP if column == 0 && b"rp".contains(&kind) => "DROP TABLE",
+            sys::OAT_DROP if column == 0 && kind == b'v' => "DROP VIEW",
+            sys::OAT_DROP if column == 0 && kind == b'm' => "DROP MATERIALIZED VIEW",
+            sys::OAT_DROP if column == 0 && kind == b'f' => "DROP FOREIGN TABLE",
             _ => command,
         };
         // Indexes and sequences that come and go with their table are not listed.
@@ -274,7 +296,13 @@ pub fn record_sequence_rewind(sequence: sys::Oid, previous_value: i64, is_ascend
         change.row_count = change.row_count.map(|value| select_furthest(value as i64, previous_value) as u64);
     } else if collector.changes.len() < MAX_SEQUENCE_CHANGES {
         // No rollback undoes `setval`, so the change belongs to no subtransaction.
-        collector.changes.push(Change { subtransaction: 0, action, table, row_count: Some(previous_value as u64) });
+        collector.changes.push(Change {
+            subtransaction: 0,
+            action,
+            table,
+            row_count: Some(previous_value as u64),
+            subcommands: Vec::new(),
+        });
     } else {
         collector.is_incomplete = true;
     }
@@ -495,8 +523,11 @@ fn log_record(record: Vec<u8>) {
 unsafe fn take_summary(database: *const c_char) -> TransactionSummary {
     let mut collector = lock_collector();
     let partition_changes = collector.list_partition_changes();
-    let convert_change =
-        |Change { action, table, row_count, .. }| TableChange { action: action.to_owned(), table, row_count };
+    let convert_change = |Change { action, table, row_count, subcommands, .. }| {
+        let subcommands: Vec<_> = subcommands.into_iter().map(|(_, description)| description).collect();
+        let separator = if subcommands.is_empty() { "" } else { TableChange::DETAIL_SEPARATOR };
+        TableChange { action: format!("{action}{separator}{}", subcommands.join(", ")), table, row_count }
+    };
     TransactionSummary {
         // SAFETY: the caller passes null or a C string.
         database: unsafe { copy_text(database) },
@@ -525,7 +556,10 @@ pub fn handle_transaction_event(event: sys::XactEvent) {
 /// Subtransaction IDs increase, so every change from `subtransaction` on is its own or a descendant's.
 pub fn handle_subtransaction_event(event: sys::SubXactEvent, subtransaction: sys::SubTransactionId) {
     if event == sys::SUBXACT_EVENT_ABORT_SUB {
-        lock_collector().changes.retain(|change| change.subtransaction < subtransaction);
+        lock_collector().changes.retain_mut(|change| {
+            change.subcommands.retain(|(id, _)| *id < subtransaction);
+            change.subtransaction < subtransaction
+        });
         custom_plans::discard_counts(subtransaction);
     }
 }

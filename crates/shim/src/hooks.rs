@@ -17,10 +17,11 @@ use crate::postgres::{borrow_text, sys};
 use crate::release::{self, catalog_changes, large_objects};
 use crate::server::find_server;
 use crate::{
-    advisory_locks, bulk_writes, commit, commit_exposure, database_copy, dependency_changes, direct_reads,
-    early_release, error_reports, explicit_flush, history, index_prefetch, init_forks, login_origin, outcome, pipeline,
-    read_only, replication_commands, replies, reply_filter, restore_confinement, restrictions, reversal_markers, route,
-    scheduled_jobs, sequences, session_state, setval, slots, statement_start, tasks, time_barrier, token_confinement,
+    advisory_locks, allowed_extensions, bulk_writes, commit, commit_exposure, database_copy, dependency_changes,
+    direct_reads, early_release, error_reports, explicit_flush, history, index_prefetch, init_forks, login_origin,
+    outcome, pipeline, read_only, replication_commands, replies, reply_filter, restore_confinement, restrictions,
+    reversal_markers, route, scheduled_jobs, sequences, session_state, setval, slots, statement_start, tasks,
+    time_barrier, token_confinement,
 };
 
 /// The hooks of the preloaded libraries.
@@ -65,6 +66,7 @@ pub fn install_hooks() -> Result<()> {
         pipeline::configure_mode();
         early_release::install_hooks()?;
         token_confinement::read_owner_role();
+        allowed_extensions::define_allowed_extensions();
         route::define_settings();
     }
     login_origin::take_session_keys();

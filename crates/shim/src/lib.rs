@@ -24,6 +24,7 @@ mod admission;
 mod advisory_locks;
 mod agent_login;
 mod agent_slots;
+mod allowed_extensions;
 mod backend;
 mod bulk_writes;
 mod catalog_scan;

@@ -25,6 +25,10 @@ pub fn read_owner_role() {
     OWNER_ROLE_NAME.get_or_init(|| CString::new(role_name).expect("a setting has no NUL"));
 }
 
+pub fn is_token_branch() -> bool {
+    OWNER_ROLE_NAME.get().is_some()
+}
+
 /// Returns the token's role if the process has a superuser's identity outside a superuser's session.
 fn find_replacement() -> Option<sys::Oid> {
     let owner_name = OWNER_ROLE_NAME.get()?;

@@ -9,5 +9,7 @@ pub const AGENT_BARRIER_USER: &str = "branchline agent (time barrier)";
 pub const AGENT_LOCKS_USER: &str = "branchline agent (locks)";
 /// On a token's branch, the server's command line has this setting, with the name of the token's role.
 pub const TOKEN_ROLE_SETTING: &str = "branchline.token_role";
+/// A setting of the database, with names that are separated by commas.
+pub const ALLOWED_EXTENSIONS_SETTING: &str = "branchline.allowed_extensions";
 
 const _: () = assert!(AGENT_OVERRIDE_USER.len() == 63);

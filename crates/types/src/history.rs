@@ -31,6 +31,8 @@ impl TableChange {
     pub const SETVAL_ACTION: &str = "SETVAL";
     /// Follows the action of DDL on a partition or an inheritance child, in a change that names a table above it.
     pub const PARTITION_SUFFIX: &str = " (partition)";
+    /// Precedes the subcommands in the action of `ALTER TABLE`.
+    pub const DETAIL_SEPARATOR: &str = ": ";
     pub const ROW_ACTIONS: [&str; 2] = ["UPDATE", "DELETE"];
     /// The same for the sum of an inheritance parent and its descendants. Other changes count those rows too.
     pub const INHERITED_ACTIONS: [&str; 2] = ["UPDATE (with children)", "DELETE (with children)"];

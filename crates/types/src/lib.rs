@@ -21,7 +21,9 @@ mod secret;
 mod shard;
 mod timestamp;
 
-pub use agent_login::{AGENT_BARRIER_USER, AGENT_LOCKS_USER, AGENT_OVERRIDE_USER, TOKEN_ROLE_SETTING};
+pub use agent_login::{
+    AGENT_BARRIER_USER, AGENT_LOCKS_USER, AGENT_OVERRIDE_USER, ALLOWED_EXTENSIONS_SETTING, TOKEN_ROLE_SETTING,
+};
 pub use catalog_text::CatalogText;
 pub use error::{Error, ErrorKind, Result, ResultExt};
 pub use history::{RewindCause, SequenceRewind, TableChange, TransactionSummary};

@@ -83,7 +83,7 @@ fn format_token(token: &Token) -> [String; 7] {
     };
     [
         token.name.clone(),
-        format!("{:?}", token.scope).to_lowercase(),
+        token.scope.to_string(),
         databases,
         token.created_at.to_string(),
         format_optional(token.expires_at),

@@ -87,6 +87,13 @@ impl PsqlArguments {
     }
 }
 
+/// Removes the route that an outer `branchline psql` has appended to `PGOPTIONS`.
+fn remove_route(options: &str) -> &str {
+    let is_route =
+        |setting: &str| !setting.contains(' ') && ["branch=", "endpoint="].iter().any(|name| setting.starts_with(name));
+    options.rsplit_once("-c branchline.").filter(|(_, setting)| is_route(setting)).map_or(options, |(others, _)| others)
+}
+
 /// Passes `uri` in libpq's environment variables. As an argument it would show the password to other users, and the
 /// argument `-d NAME` would discard it.
 pub fn set_connection_variables(command: &mut Command, uri: &str) -> Result<()> {
@@ -112,7 +119,8 @@ pub fn set_connection_variables(command: &mut Command, uri: &str) -> Result<()> 
     command.envs(url.password().map(|password| ("PGPASSWORD", decode(password))));
     for (name, value) in url.query_pairs() {
         let inherited_options = std::env::var("PGOPTIONS").ok().filter(|_| name == "options");
-        let value = inherited_options.map_or_else(|| value.to_string(), |options| format!("{options} {value}"));
+        let value = inherited_options
+            .map_or_else(|| value.to_string(), |options| format!("{} {value}", remove_route(&options)));
         let variable = match &*name {
             "connect_timeout" => "PGCONNECT_TIMEOUT".to_owned(),
             _ => format!("PG{}", name.to_uppercase().replace('_', "")),

@@ -3,7 +3,7 @@
 use branchline_controller::api::{
     CreateDatabase, Database, DatabaseSummary, Deleted, UndeleteDatabase, UpdateDatabase,
 };
-use branchline_types::Result;
+use branchline_types::{ALLOWED_EXTENSIONS_SETTING, Result};
 use reqwest::Method;
 
 use super::Session;
@@ -21,8 +21,8 @@ pub enum DatabaseCommand {
         #[arg(value_parser = parse_name)]
         name: String,
     },
-    /// Change a database; the cache size and settings apply to servers that start later, as in a swap
-    #[command(group = clap::ArgGroup::new("change").required(true).multiple(true).args(["retention", "discard_history", "cache_size", "standbys", "settings", "unset", "shards"]))]
+    /// Change a database; running servers reload its settings, but the cache size and a setting that needs a restart wait for a swap
+    #[command(group = clap::ArgGroup::new("change").required(true).multiple(true).args(["retention", "discard_history", "cache_size", "standbys", "settings", "allowed_extensions", "unset", "shards"]))]
     Update {
         #[arg(value_parser = parse_name)]
         name: String,
@@ -72,6 +72,16 @@ pub struct MutableOptions {
     /// PostgreSQL setting of every server; repeat the flag for several
     #[arg(long = "set", value_name = "SETTING=VALUE", value_parser = parse_setting)]
     settings: Vec<(String, String)>,
+    /// Extensions that tokens may create on their branches, besides the trusted ones; it sets branchline.allowed_extensions
+    #[arg(long, value_name = "NAME[,NAME]...")]
+    allowed_extensions: Option<String>,
+}
+
+impl MutableOptions {
+    fn list_settings(&self) -> Vec<(String, String)> {
+        let extensions = self.allowed_extensions.clone().map(|names| (ALLOWED_EXTENSIONS_SETTING.to_owned(), names));
+        self.settings.iter().cloned().chain(extensions).collect()
+    }
 }
 
 #[derive(clap::Args)]
@@ -97,7 +107,7 @@ impl CreateArguments {
             stripe_blocks: self.stripe_blocks,
             cache_bytes: self.options.cache_size,
             standby_count: self.options.standbys,
-            settings: self.options.settings.into_iter().collect(),
+            settings: self.options.list_settings().into_iter().collect(),
         }
     }
 }
@@ -124,7 +134,7 @@ impl DatabaseCommand {
             }
             Self::Update { name, options, discard_history, unset, shards } => {
                 let removals = unset.into_iter().map(|setting| (setting, None));
-                let changes = options.settings.into_iter().map(|(setting, value)| (setting, Some(value)));
+                let changes = options.list_settings().into_iter().map(|(setting, value)| (setting, Some(value)));
                 let request = UpdateDatabase {
                     retention_seconds: options.retention,
                     discard_history,

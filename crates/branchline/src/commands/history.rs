@@ -100,7 +100,8 @@ fn format_rows(entry: &HistoryEntry) -> Vec<[String; 8]> {
     let format_change = |change: &HistoryChange| {
         let prefix = if branchline_types::TableChange::has_exact_count(&change.action) { "" } else { "~" };
         let row_count = format_optional(change.row_count.map(|count| format!("{prefix}{count}")));
-        [change.action.clone(), format_name(&change.table), row_count]
+        let detail = change.detail.as_ref().map(|_| format!(" ({})", format_name(&change.detail)));
+        [change.action.clone() + &detail.unwrap_or_default(), format_name(&change.table), row_count]
     };
     let mut changes: Vec<&HistoryChange> = entry.changes.iter().collect();
     changes.sort_by_key(|change| std::cmp::Reverse((change.row_count, change.action.starts_with("DROP"))));

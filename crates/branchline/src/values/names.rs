@@ -3,7 +3,7 @@
 use std::fmt::{self, Display};
 use std::str::FromStr;
 
-use branchline_controller::api::WRITES_BRANCH;
+use branchline_controller::api::{NAME_RULE, WRITES_BRANCH};
 use branchline_types::{Error, Result};
 
 pub fn parse_name(text: &str) -> Result<String> {
@@ -38,7 +38,9 @@ impl FromStr for BranchName {
         let (database, branch) = text.split_once('/').unwrap_or((text, WRITES_BRANCH));
         match (parse_name(database), parse_name(branch)) {
             (Ok(database), Ok(branch)) => Ok(Self { database, branch }),
-            _ => Err(Error::invalid_input(format!("{text:?} is not DATABASE or DATABASE/BRANCH"))),
+            _ => Err(Error::invalid_input(format!(
+                "{text:?} is not DATABASE or DATABASE/BRANCH: for each name, {NAME_RULE}"
+            ))),
         }
     }
 }

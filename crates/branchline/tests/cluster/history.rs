@@ -14,11 +14,16 @@ async fn describe_history(cluster: &TestCluster, arguments: &[&str]) -> Vec<Stri
     let describe_change = |change: &Value| {
         let action = get_text(&change["action"]);
         let row_count = matches!(&*action, "UPDATE" | "DELETE").then(|| change["row_count"].to_string());
-        [Some(action), change["table"].as_str().map(str::to_owned), row_count]
-            .into_iter()
-            .flatten()
-            .collect::<Vec<_>>()
-            .join(" ")
+        [
+            Some(action),
+            change["table"].as_str().map(str::to_owned),
+            change["detail"].as_str().map(str::to_owned),
+            row_count,
+        ]
+        .into_iter()
+        .flatten()
+        .collect::<Vec<_>>()
+        .join(" ")
     };
     let describe_transaction = |transaction: &Value| {
         let mut changes: Vec<String> = transaction["changes"].as_array().unwrap().iter().map(describe_change).collect();
@@ -56,7 +61,16 @@ async fn history_lists_exactly_the_committed_notable_changes() {
         ),
         ("CREATE TABLE prices AS SELECT generate_series(1, 150) AS price", "CREATE TABLE AS public.prices"),
         ("DO $$ BEGIN UPDATE prices SET price = 0; END $$", "UPDATE public.prices 150"),
-        ("ALTER TABLE orders DROP COLUMN note", "ALTER TABLE public.orders"),
+        ("ALTER TABLE orders DROP COLUMN note", "ALTER TABLE public.orders DROP COLUMN note"),
+        (
+            "BEGIN; ALTER TABLE prices ADD tax int; SAVEPOINT s; ALTER TABLE prices DROP price; ROLLBACK TO s; COMMIT",
+            "ALTER TABLE public.prices ADD COLUMN tax",
+        ),
+        (
+            "BEGIN; CREATE TABLE stops (); CREATE VIEW late AS TABLE stops; COMMIT",
+            "CREATE TABLE public.stops, CREATE VIEW public.late",
+        ),
+        ("DROP TABLE stops CASCADE", "DROP TABLE public.stops, DROP VIEW public.late"),
         ("CREATE ROLE clerk PASSWORD 'confidential'", "CREATE ROLE"),
         (
             "BEGIN; CREATE SCHEMA old; CREATE TABLE old.events (id int) PARTITION BY HASH (id);

@@ -20,6 +20,12 @@ pub enum TokenScope {
     Admin,
 }
 
+impl std::fmt::Display for TokenScope {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.write_str(&format!("{self:?}").to_lowercase())
+    }
+}
+
 /// `POST /v1/tokens` returns a [`NewToken`].
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
@@ -65,6 +71,7 @@ pub struct NewToken {
 /// The query of `GET /v1/audit`, which returns an array of [`AuditEntry`], oldest first.
 #[derive(Debug, Serialize, Deserialize, IntoParams)]
 #[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
 pub struct AuditQuery {
     #[param(value_type = String, format = DateTime)]
     pub since: Timestamp,

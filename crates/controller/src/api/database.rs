@@ -24,8 +24,8 @@ pub struct CreateDatabase {
     pub settings: BTreeMap<String, String>,
 }
 
-/// `PATCH /v1/databases/{database}` returns a [`Database`]. The cache size and the settings apply to servers that start
-/// afterwards, as in a swap.
+/// `PATCH /v1/databases/{database}` returns a [`Database`]. Running servers reload the settings. The cache size, and a
+/// setting that needs a restart, take effect at the next start or swap.
 #[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct UpdateDatabase {

@@ -74,6 +74,9 @@ pub struct HistoryRun {
 pub struct HistoryChange {
     /// A command tag, such as `DROP TABLE` or `UPDATE`.
     pub action: String,
+    /// For `ALTER TABLE`, its main subcommands, such as `DROP COLUMN note`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub detail: Option<String>,
     /// `SCHEMA.NAME`, or null for DDL on an object other than a relation.
     pub table: Option<String>,
     /// Exact for `UPDATE` and `DELETE`. For a dropped or truncated table it is an estimate, if one exists.

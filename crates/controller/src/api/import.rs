@@ -43,12 +43,29 @@ pub struct Import {
     pub name: String,
     pub node: String,
     #[serde(flatten)]
+    #[schema(value_type = ImportStageFields)]
     pub state: ImportStage,
     /// These tables and indexes are imported empty, as in any base backup.
     pub unlogged_relation_count: u64,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+/// The fields of all stages. Client generators cannot combine a union of the stages with an import's other fields.
+#[derive(ToSchema)]
+pub struct ImportStageFields {
+    /// `copying`, `catching_up`, `following`, `cutting_over` or `failed`.
+    pub state: String,
+    /// Only for `copying`.
+    pub copied_bytes: Option<u64>,
+    /// Only for `copying`.
+    pub total_bytes: Option<u64>,
+    /// Only for `catching_up` and `following`.
+    pub lag_bytes: Option<u64>,
+    pub connection_error: Option<String>,
+    /// Only for `failed`.
+    pub message: Option<String>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(tag = "state", rename_all = "snake_case")]
 pub enum ImportStage {
     Copying {

@@ -33,6 +33,7 @@ use utoipa::ToSchema;
 pub use verification::*;
 
 pub const IDEMPOTENCY_KEY_HEADER: &str = "idempotency-key";
+pub const NAME_RULE: &str = "use 1 to 63 ASCII letters, digits, '-', '_' or '.', starting with a letter or digit";
 /// The name of a new database's only branch.
 pub const MAIN_BRANCH: &str = "main";
 /// Wherever a request names an existing branch, this means the branch that the endpoint `writes` points to. With a
@@ -41,9 +42,17 @@ pub const WRITES_BRANCH: &str = "+writes";
 
 #[derive(Debug, Serialize, Deserialize, ToSchema)]
 pub struct ErrorBody {
-    /// Has the string fields `code` and `message`. Only the code `unavailable` is worth a retry.
-    #[schema(value_type = Object)]
+    #[schema(value_type = ErrorFields)]
     pub error: Error,
+}
+
+/// The serialized form of an error.
+#[derive(ToSchema)]
+pub struct ErrorFields {
+    /// `invalid_input`, `not_found`, `refused`, `unauthorized`, `unavailable`, `fenced`, `corruption` or `internal`. Only
+    /// `unavailable` is worth a retry.
+    pub code: String,
+    pub message: String,
 }
 
 /// The result of each `DELETE`.

@@ -35,6 +35,9 @@ const ROUTE_SCOPES: &[(Method, &str, TokenScope)] = &[
     (Method::GET, "/v1/databases/{database}/branches/{branch}/uri", TokenScope::Branches),
     (Method::PATCH, "/v1/databases/{database}/branches/{branch}", TokenScope::Branches),
     (Method::DELETE, "/v1/databases/{database}/branches/{branch}", TokenScope::Branches),
+    (Method::GET, "/v1/databases/{database}/branches/{branch}/logs", TokenScope::Branches),
+    (Method::GET, "/v1/databases/{database}/endpoints/{endpoint}/uri", TokenScope::Restore),
+    (Method::POST, "/v1/databases/{database}/branches/{branch}/protect", TokenScope::Restore),
     (Method::POST, "/v1/databases/{database}/branches/{branch}/restore", TokenScope::Restore),
     (Method::PUT, "/v1/databases/{database}/endpoints/{endpoint}", TokenScope::Restore),
     (Method::POST, "/v1/databases/{database}/branches/{branch}/diff", TokenScope::Restore),
@@ -81,13 +84,18 @@ async fn authenticate_caller(
     Ok(Caller(Some(tokens::find_token(controller, bearer).await?.ok_or_else(build_error)?)))
 }
 
+pub fn get_required_scope(method: &str, route: &str) -> TokenScope {
+    let entry = ROUTE_SCOPES.iter().find(|entry| entry.0 == method && entry.1 == route);
+    entry.map_or(TokenScope::Admin, |entry| entry.2)
+}
+
 fn authorize_request(caller: &Caller, method: &Method, route: &str, parameters: &RawPathParams) -> Result<()> {
     let Some(Token { name, scope, .. }) = caller.get_limited_token() else { return Ok(()) };
-    let is_allowed = |(allowed_method, allowed_route, min_scope): &(Method, &str, TokenScope)| {
-        allowed_method == method && *allowed_route == route && scope >= min_scope
-    };
-    if !ROUTE_SCOPES.iter().any(is_allowed) {
-        return Err(Error::refused(format!("the scope of token {name} does not allow {method} {route}")));
+    let required_scope = get_required_scope(method.as_str(), route);
+    if *scope < required_scope {
+        return Err(Error::refused(format!(
+            "this request needs a token with the scope {required_scope}, and token {name} has the scope {scope}"
+        )));
     }
     match parameters.iter().find(|&(key, value)| key == "database" && !caller.may_reach_database(value)) {
         Some((_, database)) => Err(Error::refused(format!("token {name} does not reach database {database}"))),

@@ -182,11 +182,22 @@ async fn set_endpoint(
 
 #[utoipa::path(get, path = "/v1/databases/{database}/endpoints/{endpoint}/uri", params(UriQuery), responses((status = OK, body = Uri)))]
 async fn get_endpoint_uri(
+    axum::Extension(caller): axum::Extension<crate::tokens::Caller>,
     State(controller): Shared,
     Path((database, endpoint)): Path<(String, String)>,
     QueryString(options): QueryString<UriQuery>,
 ) -> ApiResult<Uri> {
     let record = find_database(&controller, &database).await?;
+    if let Some(token) = caller.get_limited_token()
+        && options.role.as_ref().is_none_or(|role| *role == record.superuser)
+    {
+        return Err(branchline_types::Error::refused(format!(
+            "token {} cannot get the superuser's password; pass --role with a role whose password you know, or connect \
+             to a copy from `branchline branch create {database}/NAME --from BRANCH`",
+            token.name
+        ))
+        .into());
+    }
     names::find_endpoint(&controller, &record, &endpoint).await?;
     Ok(Json(uris::build_gateway_uri(
         &controller,

@@ -2,8 +2,8 @@
 
 use std::sync::Arc;
 
-use axum::Json;
 use axum::extract::{Path, State};
+use axum::{Extension, Json};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
@@ -11,6 +11,7 @@ use super::{ApiResult, QueryString, Shared};
 use crate::api::{History, HistoryQuery, ServerLog, ServerLogQuery, WRITES_BRANCH};
 use crate::controller::Controller;
 use crate::names::{find_branch_without_waiting, find_database};
+use crate::tokens::Caller;
 use crate::{history, production_history, server_logs, sources};
 
 pub fn build_routes() -> OpenApiRouter<Arc<Controller>> {
@@ -43,11 +44,13 @@ async fn search_history(
     params(ServerLogQuery), responses((status = OK, body = ServerLog))
 )]
 async fn read_server_log(
+    Extension(caller): Extension<Caller>,
     State(controller): Shared,
     Path((database, branch)): Path<(String, String)>,
     QueryString(query): QueryString<ServerLogQuery>,
 ) -> ApiResult<ServerLog> {
     let database = find_database(&controller, &database).await?;
     let branch = find_branch_without_waiting(&controller, &database, &branch).await?;
+    caller.check_owner(&branch)?;
     Ok(Json(server_logs::read_server_log(&controller, branch.id, query.cursor.as_deref()).await?))
 }

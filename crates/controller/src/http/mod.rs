@@ -9,6 +9,7 @@ mod fleet;
 mod history;
 mod imports;
 mod nodes;
+mod openapi;
 mod reversals;
 
 use std::sync::Arc;
@@ -35,10 +36,6 @@ const MIN_TOKEN_BYTES: usize = 16;
 type Shared = State<Arc<Controller>>;
 type ApiResult<T> = Result<Json<T>, ApiError>;
 
-#[derive(OpenApi)]
-#[openapi(info(title = "Branchline"), components(schemas(ErrorBody)))]
-struct ApiDocument;
-
 pub fn build_routes(controller: Arc<Controller>) -> Result<Router> {
     let token_file = &controller.config.token_file;
     let token = std::fs::read_to_string(token_file).add_context(|| format!("token_file {}", token_file.display()))?;
@@ -48,7 +45,7 @@ pub fn build_routes(controller: Arc<Controller>) -> Result<Router> {
             token_file.display()
         )));
     }
-    let (routes, document) = OpenApiRouter::with_openapi(ApiDocument::openapi())
+    let (routes, document) = OpenApiRouter::with_openapi(openapi::ApiDocument::openapi())
         .merge(access::build_routes())
         .merge(access_rules::build_routes())
         .merge(databases::build_routes())
@@ -60,6 +57,7 @@ pub fn build_routes(controller: Arc<Controller>) -> Result<Router> {
         .merge(nodes::build_routes())
         .merge(reversals::build_routes())
         .split_for_parts();
+    let document = openapi::complete_document(&document);
     let access_state = (controller.clone(), blake3::hash(token.trim().as_bytes()));
     Ok(routes
         .route_layer(middleware::from_fn_with_state(access_state, access::serve_request))

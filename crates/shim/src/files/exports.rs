@@ -131,6 +131,9 @@ fn send_to_client(socket: c_int, bytes: &[u8]) -> rustix::io::Result<usize> {
 }
 
 export_functions! {
+    fn [fopen, fopen64](path: *const c_char, mode: *const c_char) -> *mut libc::FILE {
+        crate::allowed_extensions::open_stream(path, mode) as c_long
+    }
     // `open` is variadic, and the supported ABIs pass its mode like a third parameter.
     fn [open, open64] (path: *const c_char, flags: c_int, mode: c_uint) -> c_int {
         match parse_data_path(path) {
