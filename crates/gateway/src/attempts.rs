@@ -6,7 +6,7 @@ use branchline_types::Error;
 use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::Gateway;
-use crate::directory::{Route, Target};
+use crate::directory::{SessionRoute, Target};
 use crate::protocol::{SqlError, SqlResult, sqlstate};
 
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(2);
@@ -15,22 +15,48 @@ const QUEUE_POLL_INTERVAL: Duration = Duration::from_millis(250);
 
 pub struct Attempts<'a> {
     gateway: &'a Gateway,
-    route: &'a Route,
+    route: &'a SessionRoute,
     deadline: Instant,
     retry_delay: Duration,
     last_error: Option<SqlError>,
 }
 
 impl Gateway {
-    pub(crate) fn start_attempts<'a>(&'a self, route: &'a Route) -> Attempts<'a> {
+    pub(crate) fn start_attempts<'a>(&'a self, route: &'a SessionRoute) -> Attempts<'a> {
         let deadline = Instant::now() + self.get_server_timeout();
+        route.set_waiting(true);
         Attempts { gateway: self, route, deadline, retry_delay: MIN_RETRY_DELAY, last_error: None }
     }
 
-    /// Runs `attempt` for as long as `target` is the route's, because its server may be hung.
+    /// Like `run_while_current`. `attempt` must give the session a backend on `target`, or fail.
     pub(crate) async fn run_attempt<T>(
         &self,
-        route: &Route,
+        route: &SessionRoute,
+        target: &Target,
+        attempt: impl Future<Output = SqlResult<T>>,
+    ) -> SqlResult<T> {
+        let record_outcome = async {
+            let result = tokio::select! {
+                biased;
+                result = attempt => result,
+                () = route.wait_for_replica_timeout(), if target.is_replica => {
+                    Err(Error::unavailable("the replica does not answer").into())
+                }
+            };
+            match &result {
+                Ok(_) => self.directory.record_arrival(route, target),
+                Err(error) if is_replica_failure(target, error) => self.directory.record_replica_failure(route, target),
+                Err(_) => {}
+            }
+            result
+        };
+        self.run_while_current(route, target, record_outcome).await
+    }
+
+    /// Runs `attempt` for as long as `target` is the route's, because its server may be hung.
+    async fn run_while_current<T>(
+        &self,
+        route: &SessionRoute,
         target: &Target,
         attempt: impl Future<Output = SqlResult<T>>,
     ) -> SqlResult<T> {
@@ -44,7 +70,7 @@ impl Gateway {
     }
 
     /// Renews `deadline` while the route's server is in an agent's start queue, because that queue always advances.
-    async fn wait_for_deadline(&self, route: &Route, deadline: &mut Instant) {
+    async fn wait_for_deadline(&self, route: &SessionRoute, deadline: &mut Instant) {
         loop {
             let now = Instant::now();
             if self.directory.is_start_queued(route) {
@@ -59,6 +85,17 @@ impl Gateway {
 
     fn get_server_timeout(&self) -> Duration {
         Duration::from_secs(self.config.server_timeout_seconds.into())
+    }
+}
+
+/// Tells whether another of the endpoint's servers may accept the login.
+pub fn is_replica_failure(target: &Target, error: &SqlError) -> bool {
+    target.is_replica && (error.is_transient() || error.has_code(sqlstate::TOO_MANY_CONNECTIONS))
+}
+
+impl Drop for Attempts<'_> {
+    fn drop(&mut self) {
+        self.route.set_waiting(false);
     }
 }
 
@@ -106,7 +143,7 @@ impl Attempts<'_> {
                 requested = directory.request_server(self.route) => match requested {
                     // The failure of an earlier start says more.
                     Ok(()) if self.last_error.is_some() => {}
-                    Ok(()) => self.record_failure(Error::unavailable("the branch's server is starting").into()),
+                    Ok(()) => self.record_failure(Error::unavailable(self.route.describe_wait()).into()),
                     Err(error) if error.is_retryable() => self.record_failure(error.into()),
                     Err(error) => return Err(error.into()),
                 },

@@ -129,7 +129,7 @@ impl SessionHandle {
 
 impl Gateway {
     fn find_compute(&self, route: &Route) -> Option<ComputeId> {
-        Some(self.directory.find_target(route).ok()??.server.compute)
+        Some(self.directory.find_primary_target(route).ok()??.server.compute)
     }
 
     pub(crate) fn begin_login_wait(&self, route: &Route) -> LoginWait<'_> {

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use branchline_metadata::records::{
     BranchNameRecord, ComputeRecord, ComputeState, ComputeStatusRecord, DatabaseNameRecord, DatabaseRecord,
-    EndpointRecord, GatewayTokenRecord, NodeRecord, NodeRole,
+    EndpointRecord, GatewayTokenRecord, NodeRecord, NodeRole, Replica, ReplicaSetRecord,
 };
 use branchline_metadata::{BackupProgress, Change, Metadata, Record, TableCache};
 use branchline_node::{NodeContext, probe_path};
@@ -21,6 +21,7 @@ use futures::{Stream, StreamExt};
 use rand::seq::SliceRandom;
 use tokio::time::timeout;
 
+use crate::balancing::RunningReplica;
 use crate::directory::{LOOKUP_TIMEOUT, Route, Target};
 use crate::route::RouteName;
 use crate::upstream::{BranchServers, EndpointState};
@@ -41,6 +42,7 @@ pub struct Cluster {
     branch_names: TableCache<BranchNameRecord>,
     computes: TableCache<ComputeRecord>,
     statuses: TableCache<ComputeStatusRecord>,
+    replica_sets: TableCache<ReplicaSetRecord>,
     nodes: TableCache<NodeRecord>,
     was_registered: AtomicBool,
     backup_progress: BackupProgress,
@@ -67,16 +69,24 @@ impl Cluster {
             branch_names: metadata.watch_table().await?,
             computes: metadata.watch_table().await?,
             statuses: metadata.watch_table().await?,
+            replica_sets: metadata.watch_table().await?,
             nodes: metadata.watch_table().await?,
             was_registered: AtomicBool::new(false),
             backup_progress: BackupProgress::start(metadata).await?,
         })
     }
 
-    /// Yields an endpoint or a branch after each change of `find_endpoint` or `find_servers` for it. It never ends.
+    /// Yields an endpoint or a branch after each change of its state, its servers or its replicas. It never ends.
     pub fn subscribe_changes(&self) -> impl Stream<Item = Route> + Unpin + use<> {
         let branches = stream::select(subscribe_keys(&self.computes), subscribe_keys(&self.statuses).map(|key| key.0));
-        stream::select(subscribe_keys(&self.endpoints).map(Route::Endpoint), branches.map(Route::Branch))
+        let computes = self.computes.clone();
+        let replicated_branches = subscribe_keys(&self.nodes).flat_map(move |node| {
+            let mut records = computes.list_records(&());
+            records.retain(|record| record.iterate_replicas().any(|replica| replica.spec.node == node));
+            stream::iter(records.iter().map(|record| record.branch).collect::<Vec<_>>())
+        });
+        let endpoints = stream::select(subscribe_keys(&self.endpoints), subscribe_keys(&self.replica_sets));
+        stream::select(endpoints.map(Route::Endpoint), stream::select(branches, replicated_branches).map(Route::Branch))
     }
 
     /// Returns the database's endpoints, and its branches that have a server assigned.
@@ -95,6 +105,8 @@ impl Cluster {
             last_move_version: record.last_move_version,
             is_read_only: record.is_read_only,
             has_pending_transfer: record.get_pending_transfer().is_some(),
+            has_replicas: record.is_read_only
+                && self.replica_sets.get_record(key).is_some_and(|set| set.replica_count > 0),
         })
     }
 
@@ -104,6 +116,7 @@ impl Cluster {
         let status = self.statuses.get_record(&(branch, compute));
         let state = status.as_ref().map(|status| &status.state);
         Some(BranchServers {
+            replicas: Vec::new(),
             primary: compute,
             replacement: record.get_replacement().map(|replacement| replacement.spec.id),
             running_server: match state {
@@ -115,6 +128,21 @@ impl Cluster {
             is_queued: status.as_ref().is_some_and(|status| status.is_queued),
             failure: state.and_then(ComputeState::get_failure).map(ToString::to_string),
         })
+    }
+
+    pub fn list_replicas(&self, branch: BranchId) -> Vec<RunningReplica> {
+        let find_running = |replica: &Replica| {
+            let status = self.statuses.get_record(&(branch, replica.spec.id))?;
+            let ComputeState::Replica { address, pid, .. } = &status.state else { return None };
+            Some(RunningReplica {
+                endpoint: replica.endpoint.clone(),
+                server: ServerAddress { compute: replica.spec.id, address: address.clone(), pid: *pid },
+                is_retiring: replica.retirement_deadline.is_some(),
+                is_reachable: self.nodes.get_record(&replica.spec.node).is_some_and(|node| node.is_reachable),
+            })
+        };
+        let record = self.computes.get_record(&branch);
+        record.iter().flat_map(|record| record.iterate_replicas()).filter_map(find_running).collect()
     }
 
     pub async fn start_server(&self, branch: BranchId) -> Result<()> {

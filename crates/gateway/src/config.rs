@@ -38,6 +38,10 @@ pub struct Config {
     /// Time that a client waits for its branch to have a running server.
     #[arg(long, default_value_t = Self::default().server_timeout_seconds)]
     pub server_timeout_seconds: u32,
+    /// Connections of one endpoint with replicas that may use production's primary while no replica is available. The
+    /// others take turns.
+    #[arg(long, default_value_t = Self::default().max_fallback_connections)]
+    pub max_fallback_connections: usize,
     /// Most threads that forward messages. The default is one for every 4 cores.
     #[arg(long, default_value_t = Self::default().forwarding_threads)]
     pub forwarding_threads: NonZeroUsize,
@@ -70,6 +74,7 @@ impl Default for Config {
             max_message_bytes: 1 << 30,
             login_timeout_seconds: 15,
             server_timeout_seconds: 60,
+            max_fallback_connections: 8,
             forwarding_threads: core_count.div_ceil(CORES_PER_THREAD),
             max_thread_utilization_percent: 60,
             pin_threads: false,

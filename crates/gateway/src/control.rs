@@ -18,7 +18,7 @@ use tokio::time::{Instant, sleep_until};
 
 use crate::Gateway;
 use crate::client_impact::SharedImpact;
-use crate::directory::Route;
+use crate::directory::{Route, Target};
 use crate::hold::{Hold, MAX_LISTED_BLOCKERS};
 use crate::local::forward_call;
 use crate::preparation_queue::PreparationQueue;
@@ -61,6 +61,11 @@ pub struct SwapTable {
 }
 
 impl SwapTable {
+    /// A session on a replica takes no part in its branch's swaps.
+    pub fn get_session_state(&self, target: &Target) -> SwapState {
+        if target.is_replica { SwapState::default() } else { self.get_state(target.branch) }
+    }
+
     pub fn get_state(&self, branch: BranchId) -> SwapState {
         self.states.lock().1.get(&branch).cloned().unwrap_or_default()
     }
@@ -98,7 +103,7 @@ impl Gateway {
             true
         });
         let mut sessions = self.list_branch_sessions(branch);
-        sessions.retain(|handle| handle.route == route);
+        sessions.retain(|handle| *handle.route == route);
         let ready_count = if is_urgent { sessions.len().div_ceil(URGENT_READY_DIVISOR) } else { sessions.len() };
         let max_pending_count = sessions.len() - ready_count;
         let is_pending = |_: &SessionHandle, progress: &Progress| is_preparing(progress, branch, generation);
@@ -113,7 +118,7 @@ impl Gateway {
         let route = Route::Endpoint(key);
         let is_pending = |handle: &SessionHandle, progress: &Progress| {
             let endpoint = progress.target.as_ref().and_then(|target| target.endpoint.as_ref());
-            handle.route == route && endpoint.is_some_and(|endpoint| endpoint.version < call.min_version)
+            *handle.route == route && endpoint.is_some_and(|endpoint| endpoint.version < call.min_version)
         };
         self.registry.wait_for_sessions(call.database, Instant::now() + ROUTE_DRAIN_TIMEOUT, is_pending).await;
         Ok(())

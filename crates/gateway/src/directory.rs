@@ -4,6 +4,8 @@
 //! statement once its lease has expired.
 
 use std::collections::HashMap;
+use std::ops::Deref;
+use std::sync::Arc;
 use std::time::Duration;
 
 use branchline_rpc::calls::gateway::ServerAddress;
@@ -11,11 +13,14 @@ use branchline_types::{BranchId, ComputeId, DatabaseId, Error, Result};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
+use crate::balancing::{Balancer, EndpointServers, Member, RunningReplica, Server};
+use crate::route::WRITES_ENDPOINT;
 use crate::upstream::Upstream;
 
 pub const LOOKUP_TIMEOUT: Duration = Duration::from_secs(5);
+const REPLICA_LOGIN_TIMEOUT: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Route {
@@ -32,6 +37,75 @@ impl Route {
     }
 }
 
+/// A route, and one session's assignment among its servers.
+pub struct SessionRoute {
+    route: Route,
+    /// `None` if only the primary will do.
+    member: Option<Arc<Mutex<Member>>>,
+}
+
+impl Deref for SessionRoute {
+    type Target = Route;
+
+    fn deref(&self) -> &Route {
+        &self.route
+    }
+}
+
+impl SessionRoute {
+    pub fn create_balanced(route: Route) -> Self {
+        Self { route, member: Some(Arc::default()) }
+    }
+
+    pub fn create_for_primary(route: Route) -> Self {
+        Self { route, member: None }
+    }
+
+    fn update_member(&self, update: impl FnOnce(&mut Member)) {
+        self.member.as_ref().inspect(|member| update(&mut member.lock()));
+    }
+
+    /// A pinned session stays on its server for as long as that serves its route.
+    pub fn set_pinned(&self, is_pinned: bool) {
+        self.update_member(|member| member.is_pinned = is_pinned);
+    }
+
+    pub fn describe_wait(&self) -> &'static str {
+        match self.member.as_ref().is_some_and(|member| member.lock().is_registered) {
+            true => "no replica is available, and the primary takes no further connection of this endpoint",
+            false => "the branch's server is starting",
+        }
+    }
+
+    /// Only a waiting session falls back to the primary.
+    pub fn set_waiting(&self, is_waiting: bool) {
+        self.update_member(|member| {
+            (member.waiting_since, member.has_new_need) = (is_waiting.then(Instant::now), is_waiting)
+        });
+    }
+
+    /// Returns when a login to a replica has taken too long. Each timeout doubles the next, so a slow login can complete.
+    pub async fn wait_for_replica_timeout(&self) {
+        let timeout_count = self.member.as_ref().map_or(0, |member| member.lock().timeout_count);
+        tokio::time::sleep(REPLICA_LOGIN_TIMEOUT.saturating_mul(2_u32.saturating_pow(timeout_count))).await;
+        self.update_member(|member| member.timeout_count += 1);
+    }
+
+    /// Applies until the session has its next backend.
+    pub fn avoid_primary(&self) {
+        self.update_member(|member| member.avoids_primary = true);
+    }
+
+    /// Returns true if the session's time slice on the primary of `branch` has ended. The caller must close that backend.
+    pub fn release_primary(&self, branch: BranchId) -> bool {
+        self.member.as_ref().is_some_and(|member| {
+            let member = &mut *member.lock();
+            let is_unassigned = member.is_registered && member.assignment.is_none();
+            member.location.take_if(|location| is_unassigned && *location == Server::Primary(branch)).is_some()
+        })
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct EndpointVersion {
     pub name: String,
@@ -45,6 +119,8 @@ pub struct Target {
     pub branch: BranchId,
     pub endpoint: Option<EndpointVersion>,
     pub server: ServerAddress,
+    #[serde(default)]
+    pub is_replica: bool,
 }
 
 impl Target {
@@ -67,11 +143,19 @@ pub struct Directory {
     upstream: Upstream,
     promotions: Mutex<HashMap<BranchId, Promotion>>,
     changed: Notify,
+    balancer: Balancer,
+    max_fallback_count: usize,
 }
 
 impl Directory {
-    pub fn new(upstream: Upstream) -> Self {
-        Self { upstream, promotions: Mutex::default(), changed: Notify::new() }
+    pub fn new(upstream: Upstream, max_fallback_count: usize) -> Self {
+        Self {
+            upstream,
+            promotions: Mutex::default(),
+            changed: Notify::new(),
+            balancer: Balancer::default(),
+            max_fallback_count,
+        }
     }
 
     /// Must follow each change of the upstream's endpoints or servers.
@@ -105,9 +189,81 @@ impl Directory {
     }
 
     /// Returns `None` while the route has no branch, or its branch has no running server.
-    pub fn find_target(&self, route: &Route) -> Result<Option<Target>> {
+    pub fn find_primary_target(&self, route: &Route) -> Result<Option<Target>> {
         let Some((branch, endpoint)) = self.resolve_route(route)? else { return Ok(None) };
-        Ok(self.find_server(branch).map(|server| Target { branch, endpoint, server }))
+        Ok(self.find_server(branch).map(|server| Target { branch, endpoint, server, is_replica: false }))
+    }
+
+    /// Like `find_primary_target`, unless the route has replicas. Then `None` can also mean that the session must wait.
+    pub fn find_target(&self, route: &SessionRoute) -> Result<Option<Target>> {
+        let Some((branch, endpoint)) = self.resolve_route(route)? else { return Ok(None) };
+        let assignment = if let (Route::Endpoint(key), Some(member)) = (&route.route, &route.member)
+            && endpoint.as_ref().is_some_and(|endpoint| endpoint.is_read_only)
+            && let Some(servers) = self.find_endpoint_servers(key, branch)
+        {
+            self.balancer.find_assignment(key, &servers, member)
+        } else {
+            Some(Server::Primary(branch))
+        };
+        let (server, is_replica) = match assignment {
+            Some(Server::Primary(_)) => (self.find_server(branch), false),
+            Some(Server::Replica(server)) => (Some(server), true),
+            None => return Ok(None),
+        };
+        Ok(server.map(|server| Target { branch, endpoint, server, is_replica }))
+    }
+
+    /// Returns `None` for an endpoint without replicas.
+    fn find_endpoint_servers(&self, key: &(DatabaseId, String), branch: BranchId) -> Option<EndpointServers> {
+        let has_replicas = self.upstream.find_endpoint(key)?.has_replicas;
+        let mut replicas = self.upstream.list_replicas(branch);
+        replicas.retain(|replica| replica.endpoint == key.1);
+        if !has_replicas && replicas.is_empty() {
+            return None;
+        }
+        let writes = self.upstream.find_endpoint(&(key.0, WRITES_ENDPOINT.to_owned()));
+        let is_protected = has_replicas && writes.is_some_and(|writes| writes.branch == branch);
+        Some(EndpointServers { branch, replicas, max_fallback_count: is_protected.then_some(self.max_fallback_count) })
+    }
+
+    /// Returns `None` if the target's replica no longer runs.
+    pub fn find_replica(&self, target: &Target) -> Option<RunningReplica> {
+        self.upstream.list_replicas(target.branch).into_iter().find(|replica| replica.server == target.server)
+    }
+
+    /// Records that the session has got a backend on `target`.
+    pub fn record_arrival(&self, route: &SessionRoute, target: &Target) {
+        let location = if let (Route::Endpoint(key), true) = (&route.route, target.is_replica) {
+            self.balancer.record_outcome(key, &target.server, true);
+            Server::Replica(target.server.clone())
+        } else {
+            Server::Primary(target.branch)
+        };
+        route.update_member(|member| {
+            (member.location, member.arrival_time) = (Some(location), Some(Instant::now()));
+            (member.avoids_primary, member.timeout_count) = (false, 0);
+        });
+    }
+
+    pub fn record_replica_failure(&self, route: &SessionRoute, target: &Target) {
+        if let Route::Endpoint(key) = &route.route {
+            self.balancer.record_outcome(key, &target.server, false);
+        }
+        route.update_member(|member| {
+            member.location.take_if(|location| *location == Server::Replica(target.server.clone()));
+            (member.assignment, member.has_new_need) = (None, true);
+        });
+    }
+
+    /// Returns the endpoints whose sessions must be signalled.
+    pub fn rebalance_sessions(&self) -> Vec<Route> {
+        let keys = self
+            .balancer
+            .rebalance_pools(|key| self.find_endpoint_servers(key, self.upstream.find_endpoint(key)?.branch));
+        if !keys.is_empty() {
+            self.changed.notify_waiters();
+        }
+        keys.into_iter().map(Route::Endpoint).collect()
     }
 
     /// Tells whether the route has served no other branch since it pointed to `target`.
@@ -184,7 +340,7 @@ impl Directory {
     }
 
     /// Returns when the route's target is not `target`, or the route is gone.
-    pub async fn wait_for_other_target(&self, route: &Route, target: Option<&Target>) {
+    pub async fn wait_for_other_target(&self, route: &SessionRoute, target: Option<&Target>) {
         self.wait_until(|| !self.find_target(route).is_ok_and(|current| current.as_ref() == target)).await
     }
 

@@ -11,7 +11,7 @@ use tokio::time::{Instant, sleep_until, timeout_at};
 
 use crate::Gateway;
 use crate::backend::{Backend, ChallengedBackend, Login};
-use crate::directory::Route;
+use crate::directory::SessionRoute;
 use crate::protocol::SqlResult;
 use crate::route::StartupParameters;
 
@@ -34,7 +34,11 @@ pub struct EarlyBackend {
 }
 
 impl Gateway {
-    pub(crate) fn start_early_backend(&self, route: &Route, parameters: &StartupParameters) -> Option<EarlyBackend> {
+    pub(crate) fn start_early_backend(
+        &self,
+        route: &SessionRoute,
+        parameters: &StartupParameters,
+    ) -> Option<EarlyBackend> {
         let target = self.directory.find_target(route).ok()??;
         if self.login_queue.has_waiting_logins(route) {
             return None;
@@ -63,7 +67,7 @@ impl Gateway {
     pub(crate) async fn claim_early_backend(
         &self,
         early: Option<EarlyBackend>,
-        route: &Route,
+        route: &SessionRoute,
         login: &Login,
     ) -> Option<SqlResult<Backend>> {
         let EarlyBackend { claim_sender, backend_receiver } = early?;

@@ -26,6 +26,7 @@ mod activity;
 mod attempts;
 mod authentication;
 mod backend;
+mod balancing;
 mod client_impact;
 mod cluster;
 mod concurrency_limit;
@@ -56,7 +57,8 @@ mod tls;
 mod tracker;
 mod upstream;
 
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
+use std::time::Duration;
 
 pub use access_rules::AccessRules;
 use branchline_node::{Listeners, NodeContext};
@@ -70,6 +72,8 @@ pub use route::{RouteName, WRITES_ENDPOINT};
 use tokio::sync::Semaphore;
 use tokio_util::task::AbortOnDropHandle;
 use upstream::Upstream;
+
+const REBALANCING_INTERVAL: Duration = Duration::from_millis(20);
 
 /// What all connections and control calls share.
 struct Gateway {
@@ -97,10 +101,10 @@ impl Gateway {
         metrics: metrics::Metrics,
     ) -> Arc<Self> {
         let tls = tls::BackendTls::new(config.allow_plaintext);
-        Arc::new(Self {
+        let gateway = Arc::new(Self {
             client_certificate,
             backend_connector: backend::BackendConnector { tls, upstream: upstream.clone() },
-            directory: directory::Directory::new(upstream.clone()),
+            directory: directory::Directory::new(upstream.clone(), config.max_fallback_connections),
             upstream,
             attachments: Default::default(),
             registry: Default::default(),
@@ -112,7 +116,20 @@ impl Gateway {
             impacts: Default::default(),
             metrics,
             config,
-        })
+        });
+        tokio::spawn(Self::rebalance_sessions(Arc::downgrade(&gateway)));
+        gateway
+    }
+
+    async fn rebalance_sessions(gateway: Weak<Self>) {
+        while let Some(gateway) = gateway.upgrade() {
+            for route in gateway.directory.rebalance_sessions() {
+                let sessions = gateway.registry.list_sessions(route.get_database());
+                sessions.iter().filter(|handle| *handle.route == route).for_each(|handle| handle.signal.raise_signal());
+            }
+            drop(gateway);
+            tokio::time::sleep(REBALANCING_INTERVAL).await;
+        }
     }
 
     /// Must follow each change of the upstream that can alter a target of `database`.

@@ -11,8 +11,9 @@ use tokio::net::TcpStream;
 use tokio::time::timeout;
 
 use crate::Gateway;
+use crate::attempts::is_replica_failure;
 use crate::backend::{Backend, Login};
-use crate::directory::{Route, Target};
+use crate::directory::{Route, SessionRoute, Target};
 use crate::login_queue::LoginStep;
 use crate::peer::Peer;
 use crate::protocol::{SqlError, SqlResult, response, sqlstate};
@@ -135,6 +136,10 @@ impl Gateway {
             run_while_connected(&mut relay.client, check).await?;
         }
 
+        let route = match is_replication(&parameters) {
+            true => SessionRoute::create_for_primary(route),
+            false => SessionRoute::create_balanced(route),
+        };
         let early_backend = self.start_early_backend(&route, &parameters);
         let Some(keys) = self.authenticate_client(&mut relay.client, &route, &parameters, binding).await? else {
             self.metrics.authentication_failures.inc();
@@ -159,7 +164,7 @@ impl Gateway {
             Some(result) => result?,
             None => {
                 let open_backend =
-                    self.run_with_retries(&route, LoginStep::OpenBackend, |target| Backend::open(target, &login));
+                    self.repeat_attempts(&route, LoginStep::OpenBackend, |target| Backend::open(target, &login));
                 run_while_connected(&mut relay.client, open_backend).await?
             }
         };
@@ -193,9 +198,19 @@ impl Gateway {
         Session::new(self, &handle, login, relay).serve_client(backend).await
     }
 
+    /// Runs a step of a login on the primary of the route's branch.
     pub(crate) async fn run_with_retries<T, F: Future<Output = SqlResult<T>>>(
         &self,
         route: &Route,
+        kind: LoginStep,
+        start_attempt: impl Fn(Target) -> F,
+    ) -> SqlResult<T> {
+        self.repeat_attempts(&SessionRoute::create_for_primary(route.clone()), kind, start_attempt).await
+    }
+
+    async fn repeat_attempts<T, F: Future<Output = SqlResult<T>>>(
+        &self,
+        route: &SessionRoute,
         kind: LoginStep,
         start_attempt: impl Fn(Target) -> F,
     ) -> SqlResult<T> {
@@ -205,7 +220,9 @@ impl Gateway {
             let target = attempts.wait_for_target().await?;
             let attempt = self.login_queue.run_step(route, &target.server.address, kind, start_attempt(target.clone()));
             match self.run_attempt(route, &target, attempt).await {
-                Err(error) if error.is_transient() => attempts.record_failure(error),
+                Err(error) if error.is_transient() || is_replica_failure(&target, &error) => {
+                    attempts.record_failure(error)
+                }
                 result => return result,
             }
         }

@@ -13,6 +13,7 @@ use prometheus_client::registry::{Metric, Registry};
 
 use crate::Gateway;
 use crate::directory::Route;
+use crate::registry::SessionHandle;
 
 pub struct Metrics {
     pub open_connections: Gauge,
@@ -24,6 +25,7 @@ pub struct Metrics {
     pub move_seconds: Histogram,
     pub failed_moves: Counter,
     pub resent_batches: Counter,
+    pub replica_refusals: Counter,
     pub forced_rollbacks: Counter,
     pub expired_holds: Counter,
     pub thread_migrations: Counter,
@@ -49,6 +51,10 @@ impl Metrics {
             ),
             failed_moves: register_counter("failed_moves", "Connections ended because they could not move"),
             resent_batches: register_counter("resent_batches", "Requests sent again after a stale route was refused"),
+            replica_refusals: register_counter(
+                "replica_refusals",
+                "Requests that a replica refused, mostly for its lag",
+            ),
             forced_rollbacks: register_counter("forced_rollbacks", "Transactions that a forced swap rolled back"),
             expired_holds: register_counter("expired_holds", "Holds that ended without a call from their swap"),
             thread_migrations: register_counter("thread_migrations", "Changes of a connection's forwarding thread"),
@@ -69,11 +75,28 @@ impl Metrics {
 /// Connections that name a branch share an empty `endpoint` label, so short-lived branches add no series.
 pub fn register_route_metrics(context: &NodeContext, gateway: &Arc<Gateway>, databases: TableCache<DatabaseRecord>) {
     let metric = SampledMetric::create_gauge("gateway_route_connections", "Authenticated client connections");
+    register_session_gauge(metric, context, gateway, databases.clone(), |_, _| true);
+    let help = "Connections on the primary although their endpoint has replicas";
+    let metric = SampledMetric::create_gauge("gateway_fallback_connections", help);
+    register_session_gauge(metric, context, gateway, databases, |gateway, session| {
+        let Route::Endpoint(key) = &*session.route else { return false };
+        gateway.upstream.find_endpoint(key).is_some_and(|endpoint| endpoint.has_replicas)
+            && session.progress.lock().target.as_ref().is_some_and(|target| !target.is_replica)
+    });
+}
+
+fn register_session_gauge(
+    metric: SampledMetric<u64>,
+    context: &NodeContext,
+    gateway: &Arc<Gateway>,
+    databases: TableCache<DatabaseRecord>,
+    is_counted: fn(&Gateway, &SessionHandle) -> bool,
+) {
     metric.register_sampler(context, gateway, move |gateway| {
         let mut counts = BTreeMap::new();
-        for session in gateway.registry.list_all_sessions() {
+        for session in gateway.registry.list_all_sessions().iter().filter(|session| is_counted(gateway, session)) {
             let Some(database) = databases.get_record(&session.route.get_database()) else { continue };
-            let endpoint = match &session.route {
+            let endpoint = match &*session.route {
                 Route::Endpoint((_, name)) => name.clone(),
                 Route::Branch(_) => String::new(),
             };

@@ -19,7 +19,7 @@ use tokio::time::{Instant, timeout_at};
 
 use crate::activity::{Activity, SharedDurations};
 use crate::backend::CancelTarget;
-use crate::directory::{Route, Target};
+use crate::directory::{SessionRoute, Target};
 
 /// Tells one session to read its target and its swap state again. Unlike a channel, it costs a poll no lock.
 #[derive(Default)]
@@ -71,13 +71,14 @@ pub struct Progress {
 }
 
 impl Progress {
+    /// A session on a replica takes no part in its branch's swaps.
     pub fn is_on_branch(&self, branch: BranchId) -> bool {
-        self.target.as_ref().is_some_and(|target| target.branch == branch)
+        self.target.as_ref().is_some_and(|target| target.branch == branch && !target.is_replica)
     }
 }
 
 pub struct SessionHandle {
-    pub route: Route,
+    pub route: SessionRoute,
     pub client_address: SocketAddr,
     pub role: String,
     pub application_name: String,

@@ -7,6 +7,7 @@ use branchline_session_protocol::SessionKey;
 use branchline_types::{BranchId, ComputeId, DatabaseId, Result};
 use serde::{Deserialize, Serialize};
 
+use crate::balancing::RunningReplica;
 use crate::cluster::Cluster;
 use crate::directory::{Route, Target};
 use crate::local::Uplink;
@@ -23,11 +24,17 @@ pub struct EndpointState {
     pub is_read_only: bool,
     /// `branch` is still getting the endpoint's logins and sequences.
     pub has_pending_transfer: bool,
+    /// Replicas are requested, whether or not any runs.
+    #[serde(default)]
+    pub has_replicas: bool,
 }
 
 /// The fields after `replacement` describe the primary.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct BranchServers {
+    /// Only in the copy for a local gateway.
+    #[serde(default)]
+    pub replicas: Vec<RunningReplica>,
     pub primary: ComputeId,
     pub replacement: Option<ComputeId>,
     pub running_server: Option<ServerAddress>,
@@ -94,6 +101,13 @@ impl Upstream {
         match self {
             Self::Cluster(cluster) => cluster.find_servers(branch),
             Self::Uplink(uplink) => uplink.routes.borrow().get(&branch.get_database())?.branches.get(&branch).cloned(),
+        }
+    }
+
+    pub fn list_replicas(&self, branch: BranchId) -> Vec<RunningReplica> {
+        match self {
+            Self::Cluster(cluster) => cluster.list_replicas(branch),
+            Self::Uplink(_) => self.find_servers(branch).map(|servers| servers.replicas).unwrap_or_default(),
         }
     }
 

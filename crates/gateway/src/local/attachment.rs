@@ -22,6 +22,7 @@ use crate::cluster::Cluster;
 use crate::directory::{LOOKUP_TIMEOUT, Route};
 use crate::peer::Stream;
 use crate::protocol::{Messages, SqlError, response};
+use crate::upstream::BranchServers;
 
 const TOKEN_CHECK_INTERVAL: Duration = Duration::from_millis(250);
 
@@ -178,7 +179,10 @@ impl Attachment {
         let mut changes = self.cluster.subscribe_changes();
         let read_update = |route| match route {
             Route::Endpoint(key) => RouteUpdate::Endpoint(key.1.clone(), self.cluster.find_endpoint(&key)),
-            Route::Branch(branch) => RouteUpdate::Branch(branch, self.cluster.find_servers(branch)),
+            Route::Branch(branch) => {
+                let add_replicas = |servers| BranchServers { replicas: self.cluster.list_replicas(branch), ..servers };
+                RouteUpdate::Branch(branch, self.cluster.find_servers(branch).map(add_replicas))
+            }
         };
         loop {
             let (database, is_snapshot, routes) = tokio::select! {

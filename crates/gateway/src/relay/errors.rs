@@ -30,6 +30,15 @@ impl Relay {
         Ok(self.client.send_messages(Messages::default().put_message(response::ERROR, &[&error.0])).await?)
     }
 
+    /// Tells whether another server can run the pending requests of a replica, because the client has no part of an answer.
+    pub fn can_repeat_reads(&self, backend: &Backend) -> bool {
+        self.tracker.has_only_unexecuted_requests()
+            && self.exit.is_none()
+            && !self.is_sending_unnamed_restoration()
+            && backend.peer.get_forwarded_position() == backend.ready_position
+            && self.client.get_retained_bytes(self.tracker.get_answered_position()).is_some()
+    }
+
     /// Returns `None` for an error or a notice that is only forwarded.
     pub(super) fn classify_error(&self, backend: &Backend, tag: u8, body: &[u8]) -> Option<RelayExit> {
         let (mark, body) = ErrorMark::split_from(body);
@@ -37,7 +46,8 @@ impl Relay {
         if tag == response::NOTICE {
             // An immediate shutdown sends only this warning.
             let is_shutdown = has_code(sqlstate::ADMIN_SHUTDOWN) || has_code(sqlstate::CRASH_SHUTDOWN);
-            return (is_shutdown && self.tracker.is_idle()).then_some(RelayExit::BackendClosed(None));
+            return (is_shutdown && (self.tracker.is_idle() || backend.target.is_replica))
+                .then_some(RelayExit::BackendClosed(None));
         }
         let error = SqlError(body.to_vec());
         Some(match mark {
@@ -63,7 +73,7 @@ impl Relay {
     fn classify_refusal(&self, backend: &Backend, error: SqlError) -> RelayExit {
         let is_unanswered = backend.peer.get_forwarded_position() <= backend.ready_position;
         if !self.tracker.is_in_transaction() {
-            return match is_unanswered && self.tracker.can_resend_pending() {
+            return match is_unanswered && (backend.target.is_replica || self.tracker.can_resend_pending()) {
                 true => RelayExit::StaleRoute,
                 false => RelayExit::BackendClosed(Some(build_refusal_error(error))),
             };
@@ -78,6 +88,7 @@ impl Relay {
     /// Tells whether the pending requests have had no effect, and a restarted transaction can run them instead.
     fn can_restart_pending(&self, backend: &Backend) -> bool {
         backend.target.is_read_only()
+            && !backend.target.is_replica
             && backend.state.has_restartable_transaction()
             && self.tracker.is_continuing_transaction()
             && self.tracker.is_between_batches()

@@ -34,7 +34,7 @@ impl Session<'_> {
 
     /// A session confirms a generation only while it has the socket, and a drain waits for that confirmation.
     fn is_loan_allowed_by_swap(&self, backend: &Backend) -> bool {
-        let swap = self.gateway.swaps.get_state(backend.target.branch);
+        let swap = self.gateway.swaps.get_session_state(&backend.target);
         let is_confirmed = swap.generation == self.handle.progress.lock().completed_generation;
         swap.generation == 0
             || (is_confirmed && swap.hold.is_none_or(|(hold, _)| hold.allows_loan(&self.handle.activity.lock())))

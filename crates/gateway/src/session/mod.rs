@@ -4,6 +4,7 @@
 mod interrupting;
 mod lending;
 mod moving;
+mod replicas;
 mod spare;
 
 use std::collections::BTreeMap;
@@ -41,6 +42,8 @@ pub struct Session<'a> {
     unreported_requests: Messages,
     /// Set once another server has replaced the backend's.
     replaced_deadline: Option<Instant>,
+    /// Where in the client's stream the last request starts that a lost replica left unanswered.
+    lost_request_position: Option<u64>,
 }
 
 /// What a session keeps of the backend that it leaves.
@@ -89,6 +92,7 @@ impl<'a> Session<'a> {
             unconfirmed_departure: None,
             unreported_requests: Messages::default(),
             replaced_deadline: None,
+            lost_request_position: None,
         }
     }
 
@@ -152,7 +156,11 @@ impl<'a> Session<'a> {
         self.relay.batches_until_loan = None;
         loop {
             // `ResumeConnections` relies on this order of the two reads.
-            let swap = self.gateway.swaps.get_state(backend.target.branch);
+            let swap = self.gateway.swaps.get_session_state(&backend.target);
+            self.update_pinning(&swap, &backend);
+            if self.must_abandon_replica(&backend) {
+                return self.leave_lost_replica(backend, None).map(Some);
+            }
             let target = self.gateway.directory.find_target(&self.handle.route)?;
             let is_on_target = target.as_ref() == Some(&backend.target);
             if self.handle.is_replication && target.is_some() && !is_on_target {
@@ -262,6 +270,12 @@ impl<'a> Session<'a> {
                 RelayExit::Failed(error) => return Err(error),
                 RelayExit::ClientClosed => return Ok(None),
                 RelayExit::BackendClosed(None) if self.relay.is_terminated => return Ok(None),
+                RelayExit::StaleRoute if backend.target.is_replica => {
+                    return self.leave_refusing_replica(backend).map(Some);
+                }
+                RelayExit::BackendClosed(error) if backend.target.is_replica => {
+                    return self.leave_lost_replica(backend, error).map(Some);
+                }
                 RelayExit::StaleRoute if self.relay.tracker.is_in_transaction() => {
                     // The refusal has aborted the transaction, which restarts with the state from before it.
                     let state = backend.state.clone();
@@ -356,7 +370,7 @@ impl<'a> Session<'a> {
         let is_in_transaction = self.relay.tracker.is_in_transaction();
         let build_error = || build_refusal_error("its server has been replaced or its endpoint has moved");
         let (Route::Endpoint(key), Some(endpoint), Some(batch_count)) =
-            (&self.handle.route, backend.target.endpoint.clone(), self.rewind_requests())
+            (&*self.handle.route, backend.target.endpoint.clone(), self.rewind_requests())
         else {
             self.relay.tracker.discard_pending();
             return Err(build_error());
@@ -390,8 +404,12 @@ impl<'a> Session<'a> {
 }
 
 impl Gateway {
-    /// Tells whether the branch runs on another server, so that the target's can no longer commit.
+    /// Tells whether the branch runs on another server, so that the target's can no longer commit, or whether its
+    /// replica has stopped.
     pub(crate) fn is_replaced(&self, target: &Target) -> bool {
+        if target.is_replica {
+            return self.directory.find_replica(target).is_none();
+        }
         self.directory.find_server(target.branch).is_some_and(|server| server != target.server)
     }
 

@@ -7,7 +7,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::{Departure, Session};
 use crate::backend::Backend;
-use crate::directory::{Route, Target};
+use crate::directory::{Route, SessionRoute, Target};
 use crate::drain::build_eviction_error;
 use crate::protocol::{Messages, SqlResult, request, sqlstate};
 
@@ -25,13 +25,14 @@ impl Session<'_> {
             self.check_movable(&departure, None)?;
         }
         let is_in_transaction = self.relay.tracker.is_in_transaction();
-        let branch_route = Route::Branch(departure.target.branch);
+        let branch_route = SessionRoute::create_for_primary(Route::Branch(departure.target.branch));
         let must_follow_branch = is_in_transaction && self.can_follow_branch(&departure.target);
         let route = if must_follow_branch { &branch_route } else { &self.handle.route };
         // A branch without a server is started only for a connection that needs it.
         let directory = &self.gateway.directory;
         let mut unreachable_target = None;
         loop {
+            departure.release_primary(route);
             let must_end = || !is_in_transaction && self.gateway.must_evict(self.handle);
             if must_end() {
                 return Err(build_eviction_error());
@@ -55,10 +56,12 @@ impl Session<'_> {
             if let Some(target) = find_target()? {
                 match self.try_target(&mut departure, route, &target).await? {
                     Ok(backend) => return Ok(Some(backend)),
-                    Err(_) => unreachable_target = Some(target),
+                    // The balancer delays the next attempt on a replica.
+                    Err(_) => unreachable_target = Some(target).filter(|target| !target.is_replica),
                 }
                 continue;
             }
+            departure.release_primary(route);
             tokio::select! {
                 () = self.handle.signal.wait_until(|| must_end() || !matches!(find_target(), Ok(None))) => {}
                 received = self.relay.client.receive_bytes() => if received.is_err() { return Ok(None) },
@@ -70,7 +73,9 @@ impl Session<'_> {
     /// login for a branch that the endpoint has left, so it needs a backend there.
     fn can_follow_branch(&self, current: &Target) -> bool {
         let has_backend = self.spare.as_ref().is_some_and(|spare| spare.is_holding_locks());
-        current.is_read_only() && (has_backend || self.login.connector.upstream.find_cluster().is_some())
+        current.is_read_only()
+            && !current.is_replica
+            && (has_backend || self.login.connector.upstream.find_cluster().is_some())
     }
 
     /// Returns where the transaction that is open on `current` can continue.
@@ -114,7 +119,7 @@ impl Session<'_> {
     async fn try_target(
         &mut self,
         departure: &mut Departure,
-        route: &Route,
+        route: &SessionRoute,
         route_target: &Target,
     ) -> SqlResult<SqlResult<Backend>> {
         // A transaction that follows its branch keeps the restrictions of its endpoint.
@@ -220,6 +225,7 @@ impl Session<'_> {
         }
         if let Some(previous) =
             departure.backend.take().filter(|previous| previous.target.branch == backend.target.branch)
+            && !(previous.target.is_replica || backend.target.is_replica)
         {
             tokio::spawn(async move {
                 sleep(MAX_CLOSE_DELAY.mul_f64(rand::random())).await;

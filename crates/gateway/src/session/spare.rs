@@ -173,7 +173,10 @@ fn find_next_target(swap: &SwapState, current: &Target) -> Option<(Target, Insta
         && endpoint.version < route.next_version
     {
         let endpoint = Some(EndpointVersion { version: route.next_version, ..endpoint.clone() });
-        return Some((Target { branch: route.next_branch, endpoint, server: route.server.clone() }, *expiry));
+        return Some((
+            Target { branch: route.next_branch, endpoint, server: route.server.clone(), is_replica: false },
+            *expiry,
+        ));
     }
     let replacement = swap.replacement.as_ref().filter(|replacement| replacement.server != current.server)?;
     Some((Target { server: replacement.server.clone(), ..current.clone() }, replacement.preparation_time))

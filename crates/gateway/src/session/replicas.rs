@@ -1,0 +1,81 @@
+//! Leaves a replica that lags or is lost, and takes its unanswered requests to another server.
+
+use super::{Departure, Session};
+use crate::backend::Backend;
+use crate::control::SwapState;
+use crate::directory::SessionRoute;
+use crate::protocol::{SqlError, SqlResult, sqlstate};
+use crate::relay::build_refusal_error;
+
+impl Departure {
+    /// Closes a backend on the primary whose time slice has ended.
+    pub(super) fn release_primary(&mut self, route: &SessionRoute) {
+        if route.release_primary(self.target.branch) {
+            self.backend = None;
+        }
+    }
+}
+
+impl Session<'_> {
+    /// Balancing never ends a session. A transaction that outlasts a swap continues on the new primary.
+    pub(super) fn update_pinning(&self, swap: &SwapState, backend: &Backend) {
+        let Backend { target, state, .. } = backend;
+        if target.is_read_only() {
+            let is_swapping = || swap.generation != 0 || self.gateway.is_replaced(target);
+            let is_reader = !target.is_replica && !self.relay.tracker.is_idle() && is_swapping();
+            self.handle.route.set_pinned(is_reader || state.blocking_reason.is_some() || state.is_listening());
+        }
+    }
+
+    /// Tells whether the backend's replica is unreachable, and the session loses nothing by leaving it in mid-request.
+    pub(super) fn must_abandon_replica(&self, backend: &Backend) -> bool {
+        backend.target.is_replica
+            && backend.state.blocking_reason.is_none()
+            && self.can_repeat_lost_requests(backend)
+            && self.gateway.directory.find_replica(&backend.target).is_none_or(|replica| !replica.is_reachable)
+    }
+
+    /// A request can be what crashes its servers, so it is repeated once.
+    fn can_repeat_lost_requests(&self, backend: &Backend) -> bool {
+        self.relay.can_repeat_reads(backend)
+            && self.lost_request_position != Some(self.relay.tracker.get_answered_position())
+    }
+
+    pub(super) fn leave_lost_replica(&mut self, backend: Backend, error: Option<SqlError>) -> SqlResult<Departure> {
+        if error.as_ref().is_some_and(|error| error.has_code(sqlstate::STALE_ROUTE)) {
+            return self.leave_refusing_replica(backend);
+        }
+        let is_server_ending = error.as_ref().is_none_or(|error| error.has_code(sqlstate::ADMIN_SHUTDOWN));
+        if is_server_ending && self.can_repeat_lost_requests(&backend) {
+            self.lost_request_position = Some(self.relay.tracker.get_answered_position());
+            self.handle.route.avoid_primary();
+            self.rewind_reads();
+            return Ok(Departure::from_lost_backend(backend, error));
+        }
+        let is_unknown = |error: &SqlError| error.has_code(sqlstate::TRANSACTION_RESOLUTION_UNKNOWN);
+        self.leave_closed_backend(backend, error).map_err(|error| {
+            // A replica commits nothing.
+            self.relay.tracker.discard_pending();
+            if is_unknown(&error) { build_refusal_error("its replica was lost") } else { error }
+        })
+    }
+
+    /// The backend may have run later batches, so it is not used again.
+    pub(super) fn leave_refusing_replica(&mut self, backend: Backend) -> SqlResult<Departure> {
+        self.gateway.directory.record_replica_failure(&self.handle.route, &backend.target);
+        self.gateway.metrics.replica_refusals.inc();
+        if !self.relay.can_repeat_reads(&backend) {
+            self.relay.tracker.discard_pending();
+            return Err(build_refusal_error("its replica lags or its endpoint has moved"));
+        }
+        self.rewind_reads();
+        Ok(Departure::from_lost_backend(backend, None))
+    }
+
+    fn rewind_reads(&mut self) {
+        let position = self.relay.tracker.get_answered_position();
+        self.relay.client.rewind_to(position);
+        self.gateway.metrics.resent_batches.inc_by(self.relay.tracker.discard_pending() as u64);
+        self.record_boundary();
+    }
+}
