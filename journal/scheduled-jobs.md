@@ -34,6 +34,10 @@ and `on`. Waiting only keeps workers from failing in a loop. It uses the shim's 
 - SIGTERM alone is not enough: pg_partman's handler only sets a flag, and its loop then exits with 0, which unregisters the worker.
   The shim wraps the handler, and calls PostgreSQL's `die` if the admission is revoked.
 - A session's worker recorded no version, so once its session had ended, its transaction survived `off` and `on`. Every worker now records it.
+- A statement that a job had sent through a gateway committed after `off`, because the backend saw only the gateway's socket. A job now
+  marks the local address of each open socket, and the backend looks up the client address that the gateway sends. `bind` makes that
+  address unique. A proxy hides it, so a request that has outlasted a pause also fails at its commit if its client is gone. That check
+  alone would depend on the gateway and the proxy forwarding the close in time. A startup parameter would pass a proxy, but poolers refuse unknown ones.
 
 ## Real extensions
 

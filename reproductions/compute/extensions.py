@@ -2,9 +2,12 @@
 
 import os
 import shutil
+import socket
 import subprocess
 import time
+from contextlib import suppress
 from pathlib import Path
+from urllib.parse import urlsplit
 
 from reproductions.harness import (
     assert_equal,
@@ -12,6 +15,7 @@ from reproductions.harness import (
     require_condition,
     run_query,
     run_statement,
+    start_thread,
     try_query,
     wait_until,
 )
@@ -150,6 +154,51 @@ def check_paused_job_commits_nothing_through_gateway(context):
     statement = f"SELECT pg_advisory_xact_lock(1); SELECT dblink_exec('{job_uri}', 'DELETE FROM runs')"
     run_job_across_pause(context, cluster, uri, "spi", statement)
     assert_equal("row count", count_runs(uri), 1)
+
+
+def start_load_balancer(context, uri):
+    """Return uri with the port of a TCP proxy, which hides its clients' addresses from the gateway."""
+    listener, gateway = context.enter_context(socket.create_server(("127.0.0.1", 0))), urlsplit(uri)
+
+    def copy_bytes(source, destination):
+        with suppress(OSError):
+            while data := source.recv(1 << 16):
+                destination.sendall(data)
+            destination.shutdown(socket.SHUT_WR)
+
+    def accept_connections():
+        while True:
+            client, server = listener.accept()[0], socket.create_connection((gateway.hostname, gateway.port))
+            start_thread(copy_bytes, client, server)
+            start_thread(copy_bytes, server, client)
+
+    start_thread(accept_connections)
+    return uri.replace(f":{gateway.port}/", f":{listener.getsockname()[1]}/")
+
+
+@define_case(timeout_seconds=200)
+def check_statement_sent_to_gateway_does_not_commit_after_pause(context):
+    """Trigger: `off` returns while the statement of a job's connection waits. Control: jobs stay on, and it commits."""
+    cluster, uri = start_with_job_worker(context)
+    run_query(uri, "CREATE EXTENSION dblink")
+    locker = context.open_connection(uri)
+    list_waiters = "SELECT pid FROM pg_locks WHERE NOT granted"
+    for job_uri in (uri, start_load_balancer(context, uri)):
+        run_query(uri, "DELETE FROM runs", INSERT_RUN)
+        run_statement(locker, "BEGIN; SELECT FROM runs FOR UPDATE")
+        configure_job(uri, interval="1h", statement=f"SELECT dblink_exec('{job_uri}', 'DELETE FROM runs')")
+        set_jobs(cluster, "on")
+        wait_for_lock_waiter(uri)
+        find_backend = f"SELECT FROM pg_stat_activity WHERE pid = {run_query(uri, list_waiters)[0][0]}"
+        if context.should_inject_fault:
+            set_jobs(cluster, "off")
+            if job_uri == uri:
+                assert_equal("lock waiters after off", run_query(uri, list_waiters), [])
+        configure_job(uri, statement="")
+        run_statement(locker, "COMMIT")
+        has_exited = wait_until(lambda query=f"SELECT EXISTS ({find_backend})": not run_query(uri, query)[0][0], 20)
+        require_condition(has_exited, "the backend of the job's connection is still running")
+        assert_equal(f"row count with port {urlsplit(job_uri).port}", count_runs(uri), int(context.should_inject_fault))
 
 
 @define_case(timeout_seconds=200)

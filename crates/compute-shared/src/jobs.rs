@@ -10,7 +10,7 @@ use zerocopy::FromBytes;
 
 use crate::SharedServer;
 
-/// A mark is needed only from `connect` until the backend's first read.
+/// A mark is needed only from `connect` until the backend's login.
 const MAX_MARK_COUNT: usize = 1024;
 const MAX_ADMISSION_COUNT: usize = 8192;
 const RESERVED_PID: i32 = -1;
@@ -20,6 +20,7 @@ const RESERVED_PID: i32 = -1;
 pub enum ConnectionKey {
     Unix { client_pid: i32 },
     Tcp { client_address: SocketAddr, server_address: SocketAddr },
+    Gateway { client_address: SocketAddr },
 }
 
 impl ConnectionKey {
@@ -69,7 +70,11 @@ impl SharedServer {
 
     /// Tells whether the jobs have been paused at or after `version`. A signal handler may call it.
     pub fn is_job_admission_revoked(&self, version: u64) -> bool {
-        version < self.get_header().jobs.min_version.load(SeqCst)
+        version < self.get_min_job_version()
+    }
+
+    pub fn get_min_job_version(&self) -> u64 {
+        self.get_header().jobs.min_version.load(SeqCst)
     }
 
     /// Returns the slot's index, or `None` if all are used. Call `is_job_admission_revoked` afterwards: whoever pauses the
@@ -104,6 +109,12 @@ impl SharedServer {
     pub fn mark_job_connection(&self, key: &ConnectionKey) {
         let JobState { next_index, marks, .. } = &self.get_header().jobs;
         marks[next_index.fetch_add(1, SeqCst) % MAX_MARK_COUNT].store(key.compute_mark(), SeqCst);
+    }
+
+    pub fn has_job_connection(&self, key: &ConnectionKey) -> bool {
+        let JobState { next_index, marks, .. } = &self.get_header().jobs;
+        let mark = key.compute_mark();
+        marks.iter().take(next_index.load(SeqCst)).any(|slot| slot.load(SeqCst) == mark)
     }
 
     /// Removes the connection's mark, and tells whether it had one.

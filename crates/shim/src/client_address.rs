@@ -44,6 +44,9 @@ pub fn apply_address_setting() {
     if port.is_null() || status.is_null() {
         return;
     }
+    if crate::server::find_server().is_some() {
+        crate::scheduled_jobs::check_client_address(address);
+    }
     let leak_text = |text: String| CString::new(text).expect("an address has no NUL").into_raw();
     // SAFETY: both structures belong to this process. Readers of `status` retry while its change count is odd.
     unsafe {

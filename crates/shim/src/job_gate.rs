@@ -11,7 +11,7 @@ use std::time::Duration;
 use branchline_compute_shared::ProcessClass;
 
 use crate::postgres::{process_interrupts, read_global, sys};
-use crate::scheduled_jobs::{check_admission, is_extension_process};
+use crate::scheduled_jobs::{check_admission, is_extension_process, is_gateway_job_connection};
 use crate::server::get_server;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
@@ -25,7 +25,8 @@ pub fn begin_job() {
         return;
     }
     check_admission();
-    if IS_RUNNING.load(Relaxed) {
+    // A gateway holds and moves its own connections.
+    if IS_RUNNING.load(Relaxed) || is_gateway_job_connection() {
         return;
     }
     // SAFETY: the callback ignores its arguments.

@@ -151,6 +151,7 @@ export_functions! {
 
     fn [close] (descriptor: c_int) -> c_int {
         remove_descriptor(descriptor);
+        crate::scheduled_jobs::unmark_socket(descriptor);
         syscall(libc::SYS_close, descriptor)
     }
 

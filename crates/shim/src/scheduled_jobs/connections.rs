@@ -9,6 +9,7 @@ use branchline_compute_shared::ConnectionKey;
 use rustix::net::{AddressFamily, SocketAddrAny, getpeername, getsockname};
 use rustix::process::getpid;
 
+use super::gateway_connections::{is_gateway_job_connection, mark_socket, record_input, reserve_port};
 use super::{admit_transaction, exit_process, is_between_transactions, is_scheduled_job, wait_while_paused};
 use crate::postgres::{find_client_socket, read_global};
 use crate::server::get_server;
@@ -17,7 +18,7 @@ use crate::server::get_server;
 static IS_JOB_CONNECTION: OnceLock<bool> = OnceLock::new();
 
 pub fn is_job_connection() -> bool {
-    IS_JOB_CONNECTION.get() == Some(&true)
+    IS_JOB_CONNECTION.get() == Some(&true) || is_gateway_job_connection()
 }
 
 fn convert_address(address: SocketAddrAny) -> Option<SocketAddr> {
@@ -72,14 +73,25 @@ unsafe extern "C" fn connect(socket: c_int, address: *const libc::sockaddr, leng
     // SAFETY: the caller follows libc's contract, and the location of `errno` belongs to this thread.
     unsafe {
         let destination = (is_valid && is_scheduled_job()).then(|| SocketAddrAny::read(address.cast(), length));
+        let inet_destination = destination.clone().and_then(|address| SocketAddr::try_from(address).ok());
+        let inet_socket = inet_destination.filter(|_| socket >= 0).map(|address| {
+            reserve_port(BorrowedFd::borrow_raw(socket), address);
+            BorrowedFd::borrow_raw(socket)
+        });
         let destination = destination.filter(has_server_port);
         if destination.is_some() {
             wait_while_paused();
         }
         let result = libc::syscall(libc::SYS_connect, socket, address, length) as c_int;
-        if (result == 0 || *libc::__errno_location() == libc::EINPROGRESS)
-            && let Some(key) = destination.and_then(|address| build_client_key(BorrowedFd::borrow_raw(socket), address))
+        if result != 0 && *libc::__errno_location() != libc::EINPROGRESS {
+            return result;
+        }
+        if let Some(socket) = inet_socket
+            && let Some(address) = getsockname(socket).ok().and_then(convert_address)
         {
+            mark_socket(socket, address);
+        }
+        if let Some(key) = destination.and_then(|address| build_client_key(BorrowedFd::borrow_raw(socket), address)) {
             get_server().mark_job_connection(&key);
         }
         result
@@ -90,8 +102,11 @@ unsafe extern "C" fn connect(socket: c_int, address: *const libc::sockaddr, leng
 /// be one that the user has corrected meanwhile, so the connection ends instead.
 pub fn check_input(socket: c_int) {
     let take_mark = || build_server_key(socket).is_some_and(|key| get_server().take_job_connection(&key));
-    if find_client_socket() == Some(socket)
-        && *IS_JOB_CONNECTION.get_or_init(take_mark)
+    if find_client_socket() != Some(socket) {
+        return;
+    }
+    record_input();
+    if (*IS_JOB_CONNECTION.get_or_init(take_mark) || is_gateway_job_connection())
         && is_between_transactions()
         && !admit_transaction()
     {

@@ -9,6 +9,7 @@
 #![allow(unsafe_code)]
 
 mod connections;
+mod gateway_connections;
 mod launcher;
 mod revocation;
 
@@ -17,10 +18,11 @@ use std::sync::atomic::Ordering::Relaxed;
 
 pub use self::connections::check_input;
 use self::connections::is_job_connection;
+pub use self::gateway_connections::{check_client_address, is_gateway_job_connection, unmark_socket};
 use self::launcher::find_launcher;
 use crate::errors::{ADMIN_SHUTDOWN, READ_ONLY_SQL_TRANSACTION, raise_error, report_message};
 use crate::interception::{Call, Interception, define_interceptions};
-use crate::postgres::{borrow_text, read_global, sys};
+use crate::postgres::{borrow_text, find_client_socket, read_global, sys};
 use crate::server::{find_server, get_server};
 
 /// They are installed in each library when it is loaded.
@@ -75,6 +77,7 @@ pub fn check_admission() {
 
 /// Runs before a transaction commits or prepares a write.
 pub fn check_worker_commit() {
+    gateway_connections::check_abandoned_request();
     if find_launcher().is_some_and(|launcher| launcher.is_read_only) {
         let message = "cannot commit a write: the endpoint of the session that launched this worker is read-only";
         raise_error(sys::ERROR, READ_ONLY_SQL_TRANSACTION, message.to_owned());
@@ -104,7 +107,7 @@ fn is_paused() -> bool {
 }
 
 fn exit_process() -> ! {
-    let process = if is_job_connection() { "connection" } else { "background worker" };
+    let process = if find_client_socket().is_some() { "connection" } else { "background worker" };
     raise_error(sys::FATAL, ADMIN_SHUTDOWN, format!("terminating {process} because {PAUSE_REASON}"))
 }
 
