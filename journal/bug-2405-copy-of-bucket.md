@@ -49,5 +49,17 @@ verified a log server on it (`controller_on_a_copy_of_the_bucket_verifies_no_log
 
 **A cluster restored from a copy.** Log servers with that cluster's file and the same `cluster_secret` found a later branch absent from etcd, confirmed their own
 fallback backup, and recycled its WAL. The case gave them 12 s, which rarely sufficed, so it looked flaky. With 30 s it failed at the first attempt
-(`log_servers_keep_their_journals_in_restored_copy_with_same_secret`). Recycling now needs the verified bucket too. That cluster's own running controllers
-would confirm it, so it still needs its own secret.
+(`log_servers_keep_their_journals_in_restored_copy_with_same_secret`). Recycling now needs the verified bucket too.
+
+That cluster's own running controllers confirm the bucket, and the later branch was lost again (`log_servers_keep_branch_that_running_copy_lacks`).
+
+|Option|Result|
+|---|---|
+|Discard a branch only on a record of its purge|Not built. The copy can purge a branch too, or end a log with `branch recover`, and a log server follows both. After a real restore, the chunks of a branch that the backup lacks would occupy the journal for good, as would those of a purge whose record has expired|
+|Compare the bucket's location with the node's previous one|Not built. It would refuse a node that returns from a proxy to the direct address, and accept one that gets the copy's bucket and etcd in two steps|
+|**Refuse the restored etcd at the node's start, on two recorded facts**|Chosen. It covers every deletion, because no service runs|
+
+The data directory lists each location that the node has verified, and a restored etcd is accepted only with one of those. For a copy at the same address,
+a log server records the last confirmed backup, and the cluster record has the revision that was restored. A real restore takes the latest backup, and no client
+commits to a branch before its backup is confirmed. `log_servers_keep_wal_that_running_copy_has_abandoned` needs the first fact, and the case above the second.
+A cluster with the same secret, the same bucket address and the latest confirmed backup is what "etcd is lost" produces, so a node joins it.

@@ -34,7 +34,7 @@ and its objects must be at the endpoints that their names select. etcd must know
 **A copy.** A cluster that is restored from a copy of the bucket keeps the ID, and looks like a restore of the original. But a
 new deployment has its own `cluster_secret`, so a node refuses a restore together with a change of that secret.
 
-**Not covered.** A copy that also has the original's secret. A node whose bucket is a copy that nobody has restored is
+A copy that also has the original's secret, and a node whose bucket is a copy that nobody has restored, are
 [bug 2405](bug-2405-copy-of-bucket.md).
 
 **Cost.** One read of the marker for each node and endpoint every 5 s. A node starts up to 3 s later while the object store

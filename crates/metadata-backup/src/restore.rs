@@ -115,8 +115,10 @@ impl MetadataSnapshot {
             }
         });
         let (restore_count, id) = (backup.restore_count + 1, parse_cluster_id(object));
-        let cluster = ClusterRecord { restore_count, id, ..ClusterRecord::default() };
-        Ok(Self { backup, sequence: parse_sequence(object)?, cluster, unknown_records })
+        let sequence = parse_sequence(object)?;
+        let restored_revision = Some(sequence.revision);
+        let cluster = ClusterRecord { restore_count, id, restored_revision, ..ClusterRecord::default() };
+        Ok(Self { backup, sequence, cluster, unknown_records })
     }
 
     /// Fills an etcd that has lost the cluster's metadata. An interrupted restore can be repeated.

@@ -148,6 +148,7 @@ impl<C: clap::Args> ServeArguments<C> {
             uses_bucket: role != NodeRole::Gateway,
             bucket_location: BucketLocationRecord { bucket: object_store.bucket, endpoints: object_store.endpoints },
             is_controller: role == NodeRole::Controller,
+            is_log_server: role == NodeRole::LogServer,
         };
         let membership = storage.join_cluster(&etcd_guard).await?;
         let listeners = Listeners {

@@ -21,6 +21,9 @@ pub struct ClusterRecord {
     /// A random number that distinguishes two restores of one backup.
     #[serde(default)]
     pub restore_nonce: u64,
+    /// The revision of the backup that the last restore used, in the history before that restore.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub restored_revision: Option<Revision>,
     /// A node knew a later state of etcd. Nodes that do not must refuse this one too, also once its revision has grown.
     #[serde(default)]
     pub is_rolled_back: bool,

@@ -44,12 +44,14 @@ pub struct NodeStorage<'a> {
     pub uses_bucket: bool,
     pub bucket_location: BucketLocationRecord,
     pub is_controller: bool,
+    pub is_log_server: bool,
 }
 
 pub struct Membership {
     pub cluster_id: ClusterId,
     pub bucket: ClusterBucket,
     cluster: ClusterRecord,
+    directory: DataDirectory,
     /// `None` until the object store has answered.
     backup_revision: Option<Revision>,
     /// For the checks, which run while `bucket` refuses requests.
@@ -90,7 +92,8 @@ impl Membership {
             self.bucket.set_refusal(result.clone().err());
         }
         self.is_location_verified = result.is_ok();
-        result
+        result?;
+        self.directory.record_verified_location(&self.location_check.location)
     }
 
     /// Closes the bucket if a controller that started after this node has moved the cluster to a copy of it.
@@ -134,7 +137,7 @@ impl NodeStorage<'_> {
         check_format(self.metadata).await?;
         let (cluster, cluster_id) = assignment::ensure_cluster_id(self).await?;
         adoption::check_unmarked_journal(self).await?;
-        self.directory.check_restored_cluster(&cluster)?;
+        self.directory.check_restored_cluster(&cluster, &self.bucket_location)?;
         if cluster.is_rolled_back {
             return Err(Error::refused(ROLLBACK_MESSAGE));
         }
@@ -150,6 +153,7 @@ impl NodeStorage<'_> {
             cluster_id,
             bucket,
             cluster: cluster.value,
+            directory: self.directory.clone(),
             backup_revision: None,
             unverified_store: self.bucket.get_unverified_store(),
             location_check: check,
@@ -194,7 +198,8 @@ impl NodeStorage<'_> {
         self.directory.write_cluster_id(membership.cluster_id)?;
         guard.require_cluster(membership.cluster, position);
         retry_while_unavailable(|| run_required_migrations(self.metadata)).await?;
-        tokio::spawn(self.directory.record_positions(membership.cluster, guard.subscribe_position()));
+        let confirmations = if self.is_log_server { Some(self.metadata.watch_table().await?) } else { None };
+        tokio::spawn(self.directory.record_positions(membership.cluster, guard.subscribe_position(), confirmations));
         if membership.backup_revision.is_some() {
             // `monitor_bucket` repeats it after a failure, and logs the error.
             timeout(BUCKET_TIMEOUT, membership.check_location()).await.ok();

@@ -53,6 +53,7 @@ async fn ensure_id(metadata: &Metadata, bucket: &Bucket, location: &str) -> Resu
         uses_bucket: true,
         bucket_location: build_location(location),
         is_controller: false,
+        is_log_server: false,
     };
     assignment::ensure_cluster_id(&storage).await.map(|(_, id)| id)
 }
