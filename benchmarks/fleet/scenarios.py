@@ -1,160 +1,216 @@
-"""The scenarios of fleet.sh. Each prints one line. Overload is directed at the last database, whose gap does not count."""
+"""The scenarios of fleet.sh, which docs/capacity.md describes. Each prints one line.
 
-import json
+Logins and busy backends are directed at the last database, whose gap does not count.
+"""
+
+import contextlib
 import os
 import resource
 import signal
+import statistics
 import sys
-import threading
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from pathlib import Path
 
 import psutil
 
-from benchmarks.fleet.traffic import Fleet
+from benchmarks.fleet.costs import SAMPLE_SECONDS, list_node_processes, measure_megabytes, sample_costs
+from benchmarks.fleet.traffic import Fleet, map_concurrently, run_login_storm
 from reproductions.compute.overload import BUSY_QUERY
 from reproductions.harness import (
     SERVICE_ROLES,
     CaseContext,
     Cluster,
+    kill_processes,
     require_condition,
     send_signal,
     start_thread,
     try_statement,
     wait_until,
 )
-from reproductions.support.disasters import kill_nodes_together
-from reproductions.support.nodes import count_degraded_epochs, count_etcd_requests
-from reproductions.support.wire import WireClient
+from reproductions.support.nodes import count_degraded_epochs
 
 DATABASE_COUNT = int(os.environ.get("DATABASE_COUNT", "300"))
+BRANCH_COUNT = int(os.environ.get("BRANCH_COUNT", "10000"))
+TEST_BRANCH_COUNT = int(os.environ.get("TEST_BRANCH_COUNT", "400"))
+SHARD_COUNT = int(os.environ.get("SHARD_COUNT", "128"))
 LOGIN_COUNT = int(os.environ.get("LOGIN_COUNT", "5000"))
 BUSY_BACKEND_COUNT = int(os.environ.get("BUSY_BACKEND_COUNT", "300"))
 OVERLOAD_SECONDS = int(os.environ.get("OVERLOAD_SECONDS", "600"))
 SETTLING_SECONDS = int(os.environ.get("SETTLING_SECONDS", "120"))
-SAMPLE_SECONDS = 15
+LAST_DATABASE = f"db{DATABASE_COUNT - 1}"
+RESTORE_COUNT = 5
 
 Measures = dict[str, object]
 
 
-def sample_costs(cluster: Cluster) -> dict[str, float]:
-    nodes = cluster.get_node_statuses().values()
-    processes = {
-        role: [psutil.Process(node["pid"]) for node in nodes if node["role"] == role] for role in SERVICE_ROLES
-    }
+def print_measures(name: str, measures: Measures) -> None:
+    print(name, *(f"{key}={value}".replace(", ", ",") for key, value in measures.items()), flush=True)
 
-    def read_counters() -> dict[str, float]:
-        times = {
-            f"{role}_millicores": 1000 * sum(sum(process.cpu_times()[:2]) for process in processes[role])
-            for role in processes
+
+@contextlib.contextmanager
+def report_disruption(fleet: Fleet, name: str) -> Iterator[Measures]:
+    """Print what the writers saw during the block, and the measures that the block has added."""
+
+    def read_counters() -> dict[str, int]:
+        return {
+            "errors": fleet.count_errors(),
+            "replaced": fleet.count_log_lines("controller", b"replacing a server"),
+            "starts": fleet.count_log_lines("compute-agent", b"started a primary"),
         }
-        return times | {"etcd_requests_per_second": count_etcd_requests(cluster)}
 
-    start_counters = read_counters()
-    time.sleep(SAMPLE_SECONDS)
-    rates = {name: (value - start_counters[name]) / SAMPLE_SECONDS for name, value in read_counters().items()}
-    return rates | {
-        "megabytes": sum(process.memory_full_info().pss for role in processes for process in processes[role]) / 1e6
-    }
-
-
-def measure_idle_database(fleet: Fleet, empty_costs: dict[str, float]) -> Measures:
-    time.sleep(SETTLING_SECONDS)
-    costs = sample_costs(fleet.cluster)
-    return {name: round((costs[name] - empty_costs[name]) / DATABASE_COUNT, 3) for name in costs}
+    start_counters, start_time = read_counters(), time.monotonic()
+    psutil.cpu_percent(percpu=True)
+    measures: Measures = {}
+    yield measures
+    measures["seconds"] = round(time.monotonic() - start_time, 1)
+    utilizations = psutil.cpu_percent(percpu=True)
+    measures["cpu_percent"] = round(statistics.mean(utilizations[core] for core in os.sched_getaffinity(0)))
+    fleet.wait_for_commits()
+    gaps = [fleet.get_longest_gap(database, start_time) for database in fleet.writers if database != LAST_DATABASE]
+    measures["gap_seconds"] = round(max(gaps), 2)
+    print_measures(name, measures | {key: value - start_counters[key] for key, value in read_counters().items()})
 
 
-def run_logins(uris: list[str]) -> Measures:
-    barrier = threading.Barrier(LOGIN_COUNT)
-
-    def log_in(uri: str) -> None:
-        barrier.wait()
-        WireClient(uri, timeout_seconds=120).close()
-
-    logins = [start_thread(log_in, uris[index % len(uris)]) for index in range(LOGIN_COUNT)]
-    return {"failed_login_count": sum(login.exception() is not None for login in logins)}
+def time_restores(fleet: Fleet) -> float:
+    durations = []
+    for _ in range(RESTORE_COUNT):
+        result = fleet.cluster.run_command("restore", "db0", "--at", "1s ago")
+        require_condition(result.exit_code == 0, f"restore: {result}")
+        durations.append(result.elapsed_seconds)
+    return round(statistics.median(durations), 3)
 
 
-def run_busy_backends(fleet: Fleet) -> Measures:
-    connections = [fleet.context.open_connection(list(fleet.uris.values())[-1]) for _ in range(BUSY_BACKEND_COUNT)]
+def run_restores(fleet: Fleet) -> None:
+    names = [f"db{index % DATABASE_COUNT}/stored-{index}" for index in range(BRANCH_COUNT)]
+    map_concurrently(lambda name: fleet.cluster.require_command("branch", "create", name), names)
+    with report_disruption(fleet, "restore") as measures:
+        measures["median_seconds"] = time_restores(fleet)
+
+
+def swap_servers(fleet: Fleet) -> None:
+    with fleet.occupy_cores(0.9), report_disruption(fleet, "swap_all") as measures:
+        measures["exit_code"] = fleet.cluster.run_command("swap", "--all", timeout_seconds=900).exit_code
+
+
+def run_logins(fleet: Fleet) -> None:
+    with report_disruption(fleet, "logins") as measures:
+        measures["failed"] = run_login_storm([fleet.uris[LAST_DATABASE]] * LOGIN_COUNT)
+
+
+def run_spread_logins(fleet: Fleet) -> None:
+    with report_disruption(fleet, "spread_logins") as measures:
+        measures["failed"] = run_login_storm(
+            [fleet.uris[f"db{index % DATABASE_COUNT}"] for index in range(LOGIN_COUNT)]
+        )
+
+
+def run_busy_backends(fleet: Fleet) -> None:
+    connections = [fleet.context.open_connection(fleet.uris[LAST_DATABASE]) for _ in range(BUSY_BACKEND_COUNT)]
     backends = [psutil.Process(connection.info.backend_pid) for connection in connections]
-    queries = [start_thread(try_statement, connection, BUSY_QUERY) for connection in connections]
-    time.sleep(OVERLOAD_SECONDS)
-    send_signal(backends, signal.SIGINT)
+    with report_disruption(fleet, "busy_backends"):
+        queries = [start_thread(try_statement, connection, BUSY_QUERY) for connection in connections]
+        time.sleep(min(OVERLOAD_SECONDS, 60))
+        send_signal(backends, signal.SIGINT)
     for query, connection in zip(queries, connections, strict=True):
         query.result()
         connection.close()
-    return {}
 
 
-def run_outage(fleet: Fleet, names: list[str]) -> Measures:
-    kill_nodes_together(fleet.cluster, names)
-    fleet.wait_for_commits()
-    server_counts = list_loads(fleet.cluster)["compute-agent"]
+def run_overload(fleet: Fleet) -> None:
+    with report_disruption(fleet, "overload"), fleet.occupy_cores(3):
+        time.sleep(OVERLOAD_SECONDS)
+
+
+def run_outage(fleet: Fleet, name: str, node_names: list[str]) -> None:
+    processes = fleet.cluster.list_processes(*node_names)
+    with report_disruption(fleet, name):
+        send_signal(processes, signal.SIGSTOP)
+        kill_processes(processes)
+        fleet.wait_for_commits()
     fleet.cluster.require_command("cluster", "up")
     require_condition(wait_until(lambda: count_degraded_epochs(fleet.cluster) == 0, 300), "logs stay degraded")
-    return {"server_counts": server_counts}
 
 
-def run_domain_outages(fleet: Fleet) -> Measures:
+def run_domain_outages(fleet: Fleet) -> None:
     domains: dict[str, list[str]] = {}
     for name, node in fleet.cluster.get_node_statuses().items():
         if node["role"] != "object-store":
             domains.setdefault(node["failure_domain"], []).append(name)
-    return {domain: run_outage(fleet, names) for domain, names in domains.items()}
+    for names in domains.values():
+        run_outage(fleet, "domain_loss", names)
 
 
-def list_loads(cluster: Cluster) -> dict[str, list[int]]:
-    nodes, roles = cluster.get_registered_nodes(), ("log-server", "page-server", "compute-agent")
-    return {role: [nodes[name]["assignment_count"] for name in cluster.list_nodes(role)] for role in roles}
-
-
-def wait_for_balance(fleet: Fleet) -> Measures:
-    def is_even(loads: list[int]) -> bool:
-        mean_load = sum(loads) / len(loads)
+def wait_for_balance(fleet: Fleet) -> None:
+    def is_even(role: str) -> bool:
+        nodes = fleet.cluster.get_registered_nodes()
+        loads = [nodes[name]["assignment_count"] for name in fleet.cluster.list_nodes(role)]
+        mean_load, measures[role] = statistics.mean(loads), f"{min(loads)}-{max(loads)}"
         return all(abs(load - mean_load) <= max(2, mean_load / 10) for load in loads)
 
-    wait_until(lambda: all(map(is_even, list_loads(fleet.cluster).values())), 600, 2)
-    return dict(list_loads(fleet.cluster))
+    with report_disruption(fleet, "balance") as measures:
+        wait_until(lambda: min(map(is_even, ("log-server", "page-server", "compute-agent"))), 600, 2)
 
 
-def restart_nodes(fleet: Fleet) -> Measures:
-    kill_nodes_together(fleet.cluster, fleet.cluster.list_nodes(*SERVICE_ROLES))
-    fleet.cluster.require_command("cluster", "up")
-    fleet.wait_for_commits()
-    return {"exit_count": sum(node["pid"] is None for node in fleet.cluster.get_node_statuses().values())}
+def restart_nodes(fleet: Fleet) -> None:
+    processes = fleet.cluster.list_processes(*fleet.cluster.list_nodes(*SERVICE_ROLES))
+    send_signal(processes, signal.SIGSTOP)
+    kill_processes(processes)
+    with report_disruption(fleet, "restart") as measures:
+        fleet.cluster.require_command("cluster", "up")
+        fleet.wait_for_commits()
+        measures["exits"] = sum(node["pid"] is None for node in fleet.cluster.get_node_statuses().values())
 
 
-SCENARIOS: dict[str, Callable[[Fleet], Measures]] = {
-    "swap_all": lambda fleet: {"command": str(fleet.cluster.run_command("swap", "--all", timeout_seconds=900))},
-    "restore": lambda fleet: {"command": str(fleet.cluster.run_command("restore", "db0", "--at", "1s ago"))},
-    "logins": lambda fleet: run_logins(list(fleet.uris.values())[-1:]),
-    "spread_logins": lambda fleet: run_logins(list(fleet.uris.values())[1:]),
+def run_test_branches(fleet: Fleet) -> None:
+    cluster = fleet.cluster
+    fleet.uris["sharded"] = cluster.create_database("sharded", "--shards", SHARD_COUNT, cache_size="16MB")
+    fleet.think_seconds["sharded"] = 0.01
+    fleet.start_writer("sharded")
+    initial_commit_count = fleet.writers["sharded"].count_commits(SAMPLE_SECONDS)
+    page_servers = list_node_processes(cluster, "page-server")
+    initial_megabytes = measure_megabytes(page_servers)
+
+    def start_branch(name: str) -> None:
+        cluster.require_command("branch", "create", name)
+        fleet.context.open_connection(cluster.get_uri(name))
+
+    with report_disruption(fleet, "test_branches") as measures:
+        cluster.kill_node("log-server-1")
+        map_concurrently(start_branch, [f"sharded/test-{index}" for index in range(TEST_BRANCH_COUNT)])
+        commit_count = fleet.writers["sharded"].count_commits(SAMPLE_SECONDS)
+        measures["commit_percent"] = round(100 * commit_count / initial_commit_count)
+        measures["log_threads"] = max(process.num_threads() for process in list_node_processes(cluster, "log-server"))
+        measures["page_server_megabytes"] = round(measure_megabytes(page_servers) - initial_megabytes)
+    cluster.start_node("log-server-1")
+
+
+SCENARIOS: dict[str, Callable[[Fleet], None]] = {
+    "logins": run_logins,
+    "spread_logins": run_spread_logins,
     "busy_backends": run_busy_backends,
-    "host_loss": lambda fleet: run_outage(fleet, ["compute-agent-1"]),
+    "overload": run_overload,
+    "swap_all": swap_servers,
+    "host_loss": lambda fleet: run_outage(fleet, "host_loss", fleet.cluster.list_nodes("compute-agent")[-1:]),
     "domain_loss": run_domain_outages,
     "balance": wait_for_balance,
     "restart": restart_nodes,
+    "restore": run_restores,
+    "test_branches": run_test_branches,
 }
 
 
-def run_scenario(fleet: Fleet, name: str) -> Measures:
-    def read_counters() -> dict[str, int]:
-        return {
-            "client_error_count": fleet.count_errors(),
-            "replacement_count": fleet.count_log_lines("controller", "replacing a server"),
-            "start_count": fleet.count_log_lines("compute-agent", "started a primary"),
-        }
-
-    start_counters, start_time = read_counters(), time.monotonic()
-    measures = SCENARIOS[name](fleet)
-    measures["seconds"] = round(time.monotonic() - start_time, 1)
-    fleet.wait_for_commits()
-    # A gap includes the writer's think time, which is under 0.1 s for the busiest database and up to 1 s for others.
-    gaps = [round(fleet.get_longest_gap(database, start_time), 2) for database in list(fleet.uris)[:-1]]
-    measures |= {"busiest_gap_seconds": gaps[0], "longest_gap_seconds": max(gaps)}
-    return measures | {counter: value - start_counters[counter] for counter, value in read_counters().items()}
+def report_idle_costs(cluster: Cluster, empty_costs: dict[str, list[float]]) -> None:
+    time.sleep(SETTLING_SECONDS)
+    measures: Measures = {
+        name: [
+            round((cost - empty_cost) / DATABASE_COUNT, 2)
+            for cost, empty_cost in zip(costs, empty_costs[name], strict=True)
+        ]
+        for name, costs in sample_costs(cluster).items()
+    }
+    print_measures("idle", measures)
 
 
 def run_benchmark(names: list[str]) -> None:
@@ -165,15 +221,24 @@ def run_benchmark(names: list[str]) -> None:
     cluster.load_nodes()
     with CaseContext("fleet", should_inject_fault=True, log_directory=None) as context:
         fleet = Fleet(context, cluster)
-        empty_costs = sample_costs(cluster) if "idle" in names else None
+        empty_costs = sample_costs(cluster) if "idle" in names else {}
+        measures: Measures = {name: list(map(round, costs)) for name, costs in empty_costs.items()}
+        if "restore" in names:
+            fleet.create_databases(1)
+            time.sleep(1)
+            measures["restore_seconds"] = time_restores(fleet)
+        print_measures("empty", measures | {"nodes": len(cluster.nodes)})
+        start_time = time.monotonic()
         fleet.create_databases(DATABASE_COUNT)
+        print_measures("create", {"databases": DATABASE_COUNT, "seconds": round(time.monotonic() - start_time)})
         if empty_costs:
-            print("idle", json.dumps(measure_idle_database(fleet, empty_costs)), flush=True)
+            report_idle_costs(cluster, empty_costs)
         fleet.start_writers()
         fleet.wait_for_commits()
         for name in filter(SCENARIOS.get, names):
-            print(name, json.dumps(run_scenario(fleet, name)), flush=True)
-        print(f"verified {fleet.verify_commits()} commits")
+            SCENARIOS[name](fleet)
+        fleet.verify_commits()
+        print_measures("verified", {"commits": fleet.count_commits()})
 
 
 if __name__ == "__main__":

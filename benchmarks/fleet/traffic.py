@@ -1,14 +1,59 @@
-"""Databases with one writer each."""
+"""Databases with one writer each, and the loads that compete with those writers."""
 
+import bisect
+import contextlib
 import itertools
-import time
-from concurrent.futures import ThreadPoolExecutor
+import multiprocessing
+import os
+import threading
+from collections.abc import Callable, Iterable, Iterator
+from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
+from typing import TypeVar
 
-from reproductions.harness import CaseContext, Cluster, assert_equal, require_condition, wait_until
+from reproductions.harness import (
+    CaseContext,
+    Clients,
+    Cluster,
+    assert_equal,
+    require_condition,
+    start_thread,
+    wait_until,
+)
 from reproductions.support.databases import OrderWriters
+from reproductions.support.wire import WireClient
 
 ZIPF_TPS = 100
 MIN_TPS = 1
+CORE_COUNT = len(os.sched_getaffinity(0))
+# It uses a core for 50 ms, so that a swap finds the connection between transactions.
+SPIN_STATEMENT = "DO $$ BEGIN WHILE clock_timestamp() < now() + '50 ms' LOOP END LOOP; END $$"
+LOGINS_PER_PROCESS = 500
+
+Item = TypeVar("Item")
+Output = TypeVar("Output")
+
+
+def map_concurrently(function: Callable[[Item], Output], items: Iterable[Item]) -> list[Output]:
+    with ThreadPoolExecutor(2 * CORE_COUNT) as pool:
+        return list(pool.map(function, items))
+
+
+def count_failed_logins(uris: list[str]) -> int:
+    barrier = threading.Barrier(len(uris))
+
+    def log_in(uri: str) -> None:
+        barrier.wait()
+        WireClient(uri, timeout_seconds=120).close()
+
+    logins = [start_thread(log_in, uri) for uri in uris]
+    return sum(login.exception() is not None for login in logins)
+
+
+def run_login_storm(uris: list[str]) -> int:
+    """Return the number of failed logins. They run in other processes, so that the writers keep the interpreter."""
+    batches = [uris[index : index + LOGINS_PER_PROCESS] for index in range(0, len(uris), LOGINS_PER_PROCESS)]
+    with ProcessPoolExecutor(len(batches), multiprocessing.get_context("spawn")) as pool:
+        return sum(pool.map(count_failed_logins, batches))
 
 
 class Fleet:
@@ -16,17 +61,33 @@ class Fleet:
         self.context, self.cluster = context, cluster
         self.uris: dict[str, str] = {}
         self.writers: dict[str, OrderWriters] = {}
+        self.think_seconds: dict[str, float] = {}
+        self.spinning_clients: list[Clients] = []
 
     def create_databases(self, database_count: int) -> None:
-        names = [f"db{index}" for index in range(database_count)]
-        with ThreadPoolExecutor(8) as pool:
-            uris = pool.map(lambda name: self.cluster.create_database(name, cache_size="16MB"), names)
-            self.uris = dict(zip(names, uris, strict=True))
+        """Add databases until there are database_count."""
+        names = [f"db{index}" for index in range(len(self.uris), database_count)]
+        uris = map_concurrently(lambda name: self.cluster.create_database(name, cache_size="16MB"), names)
+        self.uris |= zip(names, uris, strict=True)
+
+    def start_writer(self, name: str) -> None:
+        self.writers[name] = OrderWriters(self.context, self.uris[name], 1, self.think_seconds[name])
 
     def start_writers(self) -> None:
         weight_sum = sum(1 / rank for rank in range(1, len(self.uris) + 1))
-        for rank, (name, uri) in enumerate(self.uris.items(), 1):
-            self.writers[name] = OrderWriters(self.context, uri, 1, 1 / (MIN_TPS + ZIPF_TPS / rank / weight_sum))
+        for rank, name in enumerate(self.uris, 1):
+            self.think_seconds[name] = 1 / (MIN_TPS + ZIPF_TPS / rank / weight_sum)
+        map_concurrently(self.start_writer, self.uris)
+
+    @contextlib.contextmanager
+    def occupy_cores(self, utilization: float) -> Iterator[None]:
+        """Run utilization * CORE_COUNT CPU-bound clients, on as many databases as possible."""
+        uris = itertools.islice(itertools.cycle(reversed(self.uris.values())), round(utilization * CORE_COUNT))
+        functions = [lambda connection: connection.execute(SPIN_STATEMENT)]
+        groups = map_concurrently(lambda uri: self.context.start_clients(uri, functions), uris)
+        self.spinning_clients += groups
+        yield
+        map_concurrently(Clients.stop_threads, groups)
 
     def wait_for_commits(self) -> None:
         counts = {writer: len(writer.acknowledged_ids) for writer in self.writers.values()}
@@ -34,21 +95,26 @@ class Fleet:
         def have_committed() -> bool:
             return all(len(writer.acknowledged_ids) > count + 1 for writer, count in counts.items())
 
-        require_condition(wait_until(have_committed, 300), "a database has not committed for 300 s")
+        require_condition(wait_until(have_committed, 120), "a database has not committed for 120 s")
+
+    def count_commits(self) -> int:
+        return sum(len(writer.acknowledged_ids) for writer in self.writers.values())
 
     def count_errors(self) -> int:
-        return sum(len(writer.clients.failures) for writer in self.writers.values())
+        groups = [writer.clients for writer in self.writers.values()] + self.spinning_clients
+        return sum(len(clients.failures) for clients in groups)
 
     def get_longest_gap(self, name: str, start_time: float) -> float:
-        times = [start_time, *filter(start_time.__lt__, self.writers[name].clients.completion_times), time.monotonic()]
-        return max(later - earlier for earlier, later in itertools.pairwise(times))
+        """Return the longest time after start_time for which the writer waited for a commit, including its retries."""
+        times = list(self.writers[name].clients.completion_times)
+        pairs = itertools.pairwise(times[bisect.bisect(times, start_time) - 1 :])
+        return max(later - max(start_time, earlier + self.think_seconds[name]) for earlier, later in pairs)
 
-    def count_log_lines(self, role: str, text: str) -> int:
-        paths = (self.cluster.directory / "logs").glob(f"{role}-*.log")
-        return sum(path.read_text(errors="replace").count(text) for path in paths)
+    def count_log_lines(self, role: str, text: bytes) -> int:
+        return sum(path.read_bytes().count(text) for path in (self.cluster.directory / "logs").glob(f"{role}-*.log"))
 
-    def verify_commits(self) -> int:
-        """Return the number of acknowledged commits, all of which must exist."""
-        for name, writer in self.writers.items():
-            assert_equal(f"missing IDs of {name}", writer.find_missing_ids(self.uris[name]), [])
-        return sum(len(writer.acknowledged_ids) for writer in self.writers.values())
+    def verify_commits(self) -> None:
+        def verify_database(name: str) -> None:
+            assert_equal(f"missing IDs of {name}", self.writers[name].find_missing_ids(self.uris[name]), [])
+
+        map_concurrently(verify_database, self.writers)
