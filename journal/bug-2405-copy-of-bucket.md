@@ -59,7 +59,8 @@ That cluster's own running controllers confirm the bucket, and the later branch 
 |Compare the bucket's location with the node's previous one|Not built. It would refuse a node that returns from a proxy to the direct address, and accept one that gets the copy's bucket and etcd in two steps|
 |**Refuse the restored etcd at the node's start, on two recorded facts**|Chosen. It covers every deletion, because no service runs|
 
-The data directory lists each location that the node has verified, and a restored etcd is accepted only with one of those. For a copy at the same address,
+A log server's data directory lists each location that it has verified, and a restored etcd is accepted only with one of those. For a copy at the same address,
 a log server records the last confirmed backup, and the cluster record has the revision that was restored. A real restore takes the latest backup, and no client
 commits to a branch before its backup is confirmed. `log_servers_keep_wal_that_running_copy_has_abandoned` needs the first fact, and the case above the second.
+Without the fix, the former ended earlier: the copy's own log servers had taken the names, and the original's could not start again.
 A cluster with the same secret, the same bucket address and the latest confirmed backup is what "etcd is lost" produces, so a node joins it.

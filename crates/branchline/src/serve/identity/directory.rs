@@ -17,7 +17,7 @@ use tokio::sync::watch;
 
 const ID_FILE_NAME: &str = "cluster-id";
 pub(super) const POSITION_FILE_NAME: &str = "etcd-position";
-/// One line for each location of the bucket that the node has verified.
+/// One line for each location of the bucket that a log server has verified.
 const LOCATIONS_FILE_NAME: &str = "bucket-locations";
 /// Less than a sector, so that an overwrite is atomic and needs no free space.
 const POSITION_FILE_BYTES: usize = 384;

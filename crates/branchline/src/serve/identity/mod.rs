@@ -51,7 +51,8 @@ pub struct Membership {
     pub cluster_id: ClusterId,
     pub bucket: ClusterBucket,
     cluster: ClusterRecord,
-    directory: DataDirectory,
+    /// Present on a log server. The disks of other nodes are caches.
+    journal_directory: Option<DataDirectory>,
     /// `None` until the object store has answered.
     backup_revision: Option<Revision>,
     /// For the checks, which run while `bucket` refuses requests.
@@ -93,7 +94,7 @@ impl Membership {
         }
         self.is_location_verified = result.is_ok();
         result?;
-        self.directory.record_verified_location(&self.location_check.location)
+        self.journal_directory.iter().try_for_each(|directory| directory.record_verified_location(&self.location_check.location))
     }
 
     /// Closes the bucket if a controller that started after this node has moved the cluster to a copy of it.
@@ -153,7 +154,7 @@ impl NodeStorage<'_> {
             cluster_id,
             bucket,
             cluster: cluster.value,
-            directory: self.directory.clone(),
+            journal_directory: self.is_log_server.then(|| self.directory.clone()),
             backup_revision: None,
             unverified_store: self.bucket.get_unverified_store(),
             location_check: check,
