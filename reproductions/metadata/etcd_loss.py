@@ -613,5 +613,11 @@ def check_replacement_of_log_disks_survives_the_loss_of_etcd(context):
             require_condition(context.should_inject_fault, "epochs stay degraded for 45 s")
             break
     time.sleep(1)
-    lose_and_restore_etcd(cluster)
+    kill_nodes_together(cluster, cluster.list_nodes(*SERVICE_ROLES))
+    erase_nodes_together(cluster, cluster.list_nodes("etcd"))
+    require_equal("exit code of metadata restore", restore_metadata(cluster).exit_code, 0)
+    proxy.set_rules()
+    # `cluster up` would bypass the proxy, whose address is the only one that the new disks know.
+    for name in cluster.list_nodes(*SERVICE_ROLES):
+        cluster.start_node(name)
     assert_equal("acknowledged rows", wait_for_query(uri, COUNT_ORDERS, 30), [(2000,)])
