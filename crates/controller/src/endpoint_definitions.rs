@@ -53,7 +53,7 @@ async fn build_creation(
         )));
     }
     let branch = names::find_branch(controller, database, options.branch.as_deref().unwrap_or(WRITES_BRANCH)).await?;
-    crate::tokens::check_unowned(database, &branch)?;
+    crate::tokens::check_routable(database, &branch)?;
     let mut endpoint = EndpointRecord::new(name, branch.id, true);
     let key = endpoint.get_key();
     let changes = UpdateEndpoint { replica_count: Some(options.replica_count), cache_bytes: options.cache_bytes };

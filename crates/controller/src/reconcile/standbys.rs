@@ -81,14 +81,15 @@ fn shares_domain(controller: &Controller, compute: &ComputeRecord, node: &NodeNa
     get_domain(controller, node) == get_domain(controller, &compute.get_primary().node)
 }
 
-/// Returns a host that runs no server of the branch, and reaches its storage. So a storage outage moves no standby.
+/// Returns a host that runs at most replicas of the branch, and reaches its storage. So a storage outage moves no standby.
 async fn find_other_host(controller: &Controller, current: &ComputeRecord) -> Option<NodeName> {
     let mut hosts = placement::rank_standby_hosts(controller, current).ok()?;
     if find_usable_standby(controller, current).is_some() {
         // It moves only for its domain, so not to a host with a defect that one of that domain lacks.
         hosts = hosts.into_iter().take_while(|host| !shares_domain(controller, current, host)).collect();
     }
-    hosts.retain(|host| current.iterate_specs().all(|spec| spec.node != *host));
+    let occupied = current.with_replicas([]);
+    hosts.retain(|host| occupied.iterate_specs().all(|spec| spec.node != *host));
     let is_matching = crate::dependencies::build_host_filter(controller, current.branch);
     // A standby without a matching host would otherwise move from one to the next.
     hosts.retain(|host| is_matching(host) || current.get_standby().is_none_or(|standby| is_matching(&standby.node)));
