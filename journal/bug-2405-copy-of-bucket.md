@@ -64,3 +64,29 @@ a log server records the last confirmed backup, and the cluster record has the r
 commits to a branch before its backup is confirmed. `log_servers_keep_wal_that_running_copy_has_abandoned` needs the first fact, and the case above the second.
 Without the fix, the former ended earlier: the copy's own log servers had taken the names, and the original's could not start again.
 A cluster with the same secret, the same bucket address and the latest confirmed backup is what "etcd is lost" produces, so a node joins it.
+
+## A token instead of the vote
+
+The majority failed in both directions. Two of three controllers on an outdated copy verified log servers there, so the objects were divided between two
+buckets, and no node reported it. With one of two controllers down, nothing was verified. A vote counts hosts, and says nothing about which bucket has the data.
+
+etcd already named the last verified node's object. That is now a chain: a process uploads only while its bucket has that token, and replaces it by
+compare-and-swap, at its start and after uploads. Running processes read the record every 5 s. One controller's confirmation suffices, and any verified node's
+miss still refuses, because a continuously replicated copy receives every token.
+
+|Rejected|Reason|
+|---|---|
+|The token alone|A node on a continuously replicated copy would take the cluster from the running nodes|
+|Replace it before each upload counts|An etcd write and three more requests for each object, and no flush without etcd. It would narrow only the case below, whose recovery stays the same|
+|The last metadata backup as the token|Backups can fail while uploads succeed, and any node may write one|
+|Check each object before its WAL is trimmed|In which bucket? It needs the token first|
+
+**What no rule covers.** Let a copy be current, and all nodes on the original silent. A controller on the copy then sees exactly what it would see on the original
+with those nodes down, where it must continue. So it continues, which is the documented move of a stopped cluster. Unlike before, the nodes on the original then refuse
+it and raise `BucketUnverified`. A copy from the last 10 s of uploads counts as current, and a silent node can upload for 5 s more. Names are unique, so copying the
+objects back gives one complete bucket.
+
+**Cost.** One etcd read every 5 s on each storage node and controller. A cluster that uploads adds one write and three object requests in that time. A deleted token
+stops uploads until an operator stores it again, as with `cluster-id`.
+
+**Tests.** `reproductions/metadata/bucket_token.py`.

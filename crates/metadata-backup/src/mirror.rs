@@ -3,7 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use branchline_metadata::records::{
-    BackupConfirmationRecord, BackupRequestRecord, BranchNameRecord, ClusterRecord, DatabaseNameRecord, LeaderRecord,
+    BackupConfirmationRecord, BackupRequestRecord, BranchNameRecord, BucketTokenRecord, ClusterRecord,
+    DatabaseNameRecord, LeaderRecord,
 };
 use branchline_metadata::store::etcd_guard::LAST_CHANGE_KEY;
 use branchline_metadata::store::{Entry, Event, Update};
@@ -60,6 +61,7 @@ impl Mirror {
         }
         if key.starts_with(LAST_CHANGE_KEY)
             || key == format_key::<LeaderRecord>(&())
+            || key == format_key::<BucketTokenRecord>(&())
             || self.entries.get(&key) == value.as_ref()
         {
             return;

@@ -6,6 +6,8 @@ use branchline_types::{Error, ErrorKind, Result};
 use object_store::{ObjectStore, ObjectStoreExt};
 use serde::{Deserialize, Serialize};
 
+use crate::NodeContext;
+
 /// Served by every node. It fails if the object store gives no reliable answer.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct HasObject {
@@ -13,7 +15,14 @@ pub struct HasObject {
 }
 define_call!(HasObject => bool);
 
-pub(crate) async fn has_object(objects: &dyn ObjectStore, HasObject { path }: HasObject) -> Result<bool> {
+pub(crate) async fn answer_object_check(node: &NodeContext, HasObject { path }: HasObject) -> Result<bool> {
+    match has_object(&*node.objects, &path).await? {
+        false if !node.health.is_bucket_verified() => Err(Error::unavailable("this node's bucket is not verified")),
+        is_found => Ok(is_found),
+    }
+}
+
+pub async fn has_object(objects: &dyn ObjectStore, path: &str) -> Result<bool> {
     let path = path.into();
     match objects.head(&path).await {
         Err(object_store::Error::NotFound { .. }) => match classify_not_found(objects, &path).await {

@@ -171,7 +171,7 @@ impl<C: clap::Args> ServeArguments<C> {
             health,
         };
         context.check_no_successor().await?;
-        if matches!(role, NodeRole::LogServer | NodeRole::PageServer) {
+        if matches!(role, NodeRole::Controller | NodeRole::LogServer | NodeRole::PageServer) {
             identity::start_upload_check(&membership.bucket, context.clone());
         }
         if role == NodeRole::LogServer {

@@ -64,16 +64,14 @@ impl Display for BucketLocationRecord {
     }
 }
 
-/// The object with which a process has verified its bucket. Each log server and page server overwrites it once.
-///
-/// A copy of the bucket that has neither this object nor a later metadata backup predates that process's uploads.
+/// An empty object that nodes replace when they start and after they upload. A copy of the bucket without it is outdated.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct FirstUploadRecord {
+pub struct BucketTokenRecord {
     pub path: String,
-    /// The record's revision is meaningless in an etcd with another `ClusterRecord::restore_count`.
+    /// A restored etcd has another `ClusterRecord::restore_count`, and its record can name a deleted token.
     pub restore_count: u32,
 }
-define_record!(FirstUploadRecord, "first-upload", (), |_upload| ());
+define_record!(BucketTokenRecord, "first-upload", (), |_token| ());
 
 /// The leading controller rewrites this record regularly. Another takes it once its revision stops changing.
 #[derive(Clone, Debug, Serialize, Deserialize)]

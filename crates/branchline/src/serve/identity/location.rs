@@ -5,12 +5,14 @@
 
 use std::time::Duration;
 
-use branchline_metadata::records::{BackupConfirmationRecord, BucketLocationRecord, ClusterRecord, FirstUploadRecord};
+use branchline_metadata::records::{BackupConfirmationRecord, BucketLocationRecord, ClusterRecord};
 use branchline_metadata::{Metadata, Revision, Transaction};
 use branchline_metadata_backup::find_latest_sequence;
 use branchline_types::{Error, Result};
-use object_store::{ObjectStore, ObjectStoreExt};
+use object_store::ObjectStore;
 use tokio::time::timeout;
+
+use super::bucket_token::require_token;
 
 /// No node may be running that could answer.
 const BACKUP_TIMEOUT: Duration = Duration::from_secs(2);
@@ -42,31 +44,18 @@ impl LocationCheck {
         }
         match other_location {
             _ if !self.is_controller => Ok(()),
-            Some(recorded) => self.replace_location(&recorded, objects, cluster).await,
+            Some(_) => self.replace_location(objects).await,
             None => self.metadata.put_record(&self.location).await,
         }
     }
 
-    /// Fails if a node has stored objects at `recorded` since `objects` was copied from there.
-    async fn replace_location(
-        &self,
-        recorded: &BucketLocationRecord,
-        objects: &dyn ObjectStore,
-        cluster: &ClusterRecord,
-    ) -> Result<()> {
+    /// Fails if a node has used the recorded location since `objects` was copied from there.
+    async fn replace_location(&self, objects: &dyn ObjectStore) -> Result<()> {
         loop {
-            let upload = self.metadata.get_record::<FirstUploadRecord>(&()).await?;
-            // A later backup precedes the object's deletion, so the backups are listed second.
-            if let Some(upload) = upload.as_ref().filter(|upload| upload.restore_count == cluster.restore_count)
-                && !has_object(objects, &upload.path).await?
-                && !has_backup(objects, cluster, upload.revision).await?
-            {
-                return Err(Error::unavailable(format!(
-                    "{} is not used, because it lacks {}, which a node has stored in {recorded}; {REFUSAL_HINT}",
-                    self.location, upload.path
-                )));
-            }
-            let transaction = Transaction::new().require_current(&(), upload.as_ref()).put_record(&self.location);
+            let token = require_token(&self.metadata, objects).await;
+            let token = token
+                .map_err(|error| Error::unavailable(format!("{} is not used: {}", self.location, error.message)))?;
+            let transaction = Transaction::new().require_current(&(), token.as_ref()).put_record(&self.location);
             if self.metadata.commit_transaction(transaction).await?.is_some() {
                 return Ok(());
             }
@@ -107,11 +96,4 @@ impl LocationCheck {
 async fn has_backup(objects: &dyn ObjectStore, cluster: &ClusterRecord, min_revision: Revision) -> Result<bool> {
     let latest = find_latest_sequence(objects, cluster.id.expect("the cluster has an ID")).await?;
     Ok(latest.is_some_and(|latest| (latest.restore_count, latest.revision) >= (cluster.restore_count, min_revision)))
-}
-
-async fn has_object(objects: &dyn ObjectStore, path: &str) -> Result<bool> {
-    match objects.head(&path.into()).await {
-        Err(object_store::Error::NotFound { .. }) => Ok(false),
-        result => result.map(|_| true).map_err(Error::unavailable),
-    }
 }

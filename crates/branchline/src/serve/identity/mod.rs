@@ -5,8 +5,8 @@
 
 mod adoption;
 mod assignment;
+mod bucket_token;
 mod directory;
-mod first_upload;
 mod location;
 mod period;
 #[cfg(test)]
@@ -23,8 +23,8 @@ use branchline_metadata::{Metadata, Revision, Transaction, retry_while_unavailab
 use branchline_metadata_backup::find_latest_sequence;
 use branchline_objects::{Bucket, ClusterBucket};
 use branchline_types::{ClusterId, Error, Result};
+pub use bucket_token::start_upload_check;
 pub use directory::DataDirectory;
-pub use first_upload::start_upload_check;
 use object_store::ObjectStore;
 use tokio::time::{sleep, timeout};
 
@@ -94,7 +94,9 @@ impl Membership {
         }
         self.is_location_verified = result.is_ok();
         result?;
-        self.journal_directory.iter().try_for_each(|directory| directory.record_verified_location(&self.location_check.location))
+        self.journal_directory
+            .iter()
+            .try_for_each(|directory| directory.record_verified_location(&self.location_check.location))
     }
 
     /// Closes the bucket if a controller that started after this node has moved the cluster to a copy of it.

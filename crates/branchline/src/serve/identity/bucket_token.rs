@@ -1,0 +1,253 @@
+//! Selects one bucket among copies that different hosts reach at one address.
+//!
+//! etcd names one empty object, the token. **A process uploads only while its bucket has the token, and only such a process
+//! replaces it.** It does so at its start and after its uploads, so every earlier copy lacks the token.
+//!
+//! A current copy has the token too. Running nodes therefore refuse a starting process whose new token they do not find.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use async_trait::async_trait;
+use branchline_metadata::records::{BucketLocationRecord, BucketTokenRecord, ClusterRecord, NodeRecord, NodeRole};
+use branchline_metadata::{Metadata, Transaction, Versioned};
+use branchline_node::{HasObject, NodeContext, has_object};
+use branchline_objects::{ClusterBucket, UploadCheck};
+use branchline_types::{Error, ErrorKind, Result};
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use object_store::path::Path;
+use object_store::{ObjectStore, ObjectStoreExt, PutPayload};
+use prometheus_client::metrics::gauge::Gauge;
+use rand::seq::SliceRandom;
+use tokio::sync::watch;
+use tokio::time::{Instant, sleep, timeout, timeout_at};
+
+const DATABASES_PREFIX: &str = "databases/";
+const TOKEN_PREFIX: &str = "bucket-checks/";
+const RETRY_DELAY: Duration = Duration::from_millis(500);
+const TOKEN_CHECK_INTERVAL: Duration = Duration::from_secs(5);
+/// A starting process asks this many log servers and page servers, besides all controllers.
+const MAX_STORAGE_PEER_COUNT: usize = 16;
+const REPLY_TIMEOUT: Duration = Duration::from_secs(15);
+/// After a controller has found the new token, the other nodes have this long to disagree.
+const REPLY_GRACE_PERIOD: Duration = Duration::from_secs(1);
+/// An upload waits this long for a verification that has no result yet.
+const UPLOAD_WAIT_TIMEOUT: Duration = Duration::from_secs(3);
+
+struct TokenCheck {
+    /// `ErrorKind::Refused` is evidence of a copy. It fails the write probes too, which reports the node's fault.
+    verification: watch::Sender<Result<()>>,
+    has_new_upload: AtomicBool,
+}
+
+fn is_refusal<T>(result: &Result<T>) -> bool {
+    result.as_ref().is_err_and(|error| error.kind == ErrorKind::Refused)
+}
+
+fn generate_token_path() -> String {
+    format!("{TOKEN_PREFIX}{:032x}", rand::random::<u128>())
+}
+
+/// For the nodes whose objects allow the deletion of WAL. `context.objects` is the store of `bucket`.
+pub fn start_upload_check(bucket: &ClusterBucket, context: NodeContext) {
+    let check = Arc::new(TokenCheck {
+        verification: watch::Sender::new(Err(Error::unavailable("the object store has not answered"))),
+        has_new_upload: AtomicBool::new(false),
+    });
+    bucket.set_upload_check(check.clone());
+    context.health.set_bucket_verified(false);
+    let is_unverified = Gauge::<i64>::default();
+    is_unverified.set(1);
+    let description = "1 unless this node's bucket is known to be the cluster's";
+    context.metrics.lock().register("bucket_unverified", description, is_unverified.clone());
+    tokio::spawn(TokenMonitor { context, check, is_unverified }.monitor_token());
+}
+
+struct TokenMonitor {
+    context: NodeContext,
+    check: Arc<TokenCheck>,
+    is_unverified: Gauge,
+}
+
+impl TokenMonitor {
+    /// A failed request revokes neither a verification nor a refusal.
+    fn publish_result(&self, result: Result<()>) {
+        let previous = self.check.verification.borrow().clone();
+        if result.is_err() && !is_refusal(&result) && (previous.is_ok() || is_refusal(&previous)) {
+            return;
+        }
+        if let (Err(error), true) = (&result, is_refusal(&result) && !is_refusal(&previous)) {
+            tracing::error!(%error, "this node stores nothing in its bucket");
+        }
+        self.context.health.set_bucket_verified(result.is_ok());
+        self.is_unverified.set(result.is_err().into());
+        self.check.verification.send_modify(|verification| *verification = result);
+    }
+
+    async fn monitor_token(self) {
+        let mut known_path = generate_token_path();
+        while let Err(error) = verify_bucket(&self.context, &known_path).await {
+            self.publish_result(Err(error));
+            sleep(RETRY_DELAY).await;
+        }
+        self.publish_result(Ok(()));
+        let mut next_path = generate_token_path();
+        let mut has_upload_after_token = false;
+        loop {
+            sleep(TOKEN_CHECK_INTERVAL).await;
+            let has_new_upload = self.check.has_new_upload.swap(false, Ordering::Relaxed);
+            has_upload_after_token |= has_new_upload;
+            let NodeContext { metadata, objects, health, .. } = &self.context;
+            let update_token = async {
+                let token = metadata.get_required::<BucketTokenRecord>(&()).await?;
+                if token.path != known_path || !health.is_bucket_verified() {
+                    // Another node's token follows this node's earlier uploads too, so the cluster writes one in each interval.
+                    require_token(metadata, objects).await?;
+                    (known_path, has_upload_after_token) = (token.value.path, has_new_upload);
+                    next_path = generate_token_path();
+                } else if has_upload_after_token {
+                    objects.put(&next_path.as_str().into(), PutPayload::new()).await.map_err(Error::unavailable)?;
+                    let is_replaced = replace_token(&self.context, &next_path, Transaction::new()).await?;
+                    let path = std::mem::replace(&mut next_path, generate_token_path());
+                    if is_replaced {
+                        (known_path, has_upload_after_token) = (path, false);
+                    } else {
+                        objects.delete(&path.into()).await.ok();
+                    }
+                }
+                Ok(())
+            };
+            self.publish_result(update_token.await);
+        }
+    }
+}
+
+/// Returns etcd's record, or `ErrorKind::Refused` if `objects` lacks its token.
+pub async fn require_token(
+    metadata: &Metadata,
+    objects: &dyn ObjectStore,
+) -> Result<Option<Versioned<BucketTokenRecord>>> {
+    let cluster = metadata.get_required::<ClusterRecord>(&()).await?;
+    let mut missing_path = None;
+    loop {
+        let record = metadata.get_record::<BucketTokenRecord>(&()).await?;
+        let Some(token) = record.as_ref().filter(|token| token.restore_count == cluster.restore_count) else {
+            return Ok(record);
+        };
+        // A replaced token is deleted, so its absence counts only if etcd still names it afterwards.
+        if missing_path.as_ref() == Some(&token.path) {
+            return Err(Error::refused(format!(
+                "this node reaches a copy of the bucket that lacks {}, which the cluster has stored; correct the \
+                 [object_store] section or this host's route to it, or stop all nodes and copy all objects",
+                token.path
+            )));
+        }
+        if has_object(objects, &token.path).await? {
+            return Ok(record);
+        }
+        missing_path = Some(token.path.clone());
+    }
+}
+
+/// Makes the stored object `path` the token. Returns false if etcd's record or one of `conditions` has changed.
+async fn replace_token(context: &NodeContext, path: &str, conditions: Transaction) -> Result<bool> {
+    let NodeContext { metadata, objects, .. } = context;
+    let (previous, cluster) =
+        tokio::try_join!(require_token(metadata, objects), metadata.get_required::<ClusterRecord>(&()))?;
+    let token = BucketTokenRecord { path: path.to_owned(), restore_count: cluster.restore_count };
+    if metadata
+        .commit_transaction(conditions.require_current(&(), previous.as_ref()).put_record(&token))
+        .await?
+        .is_none()
+    {
+        // An earlier attempt without a reply can be the conflicting write.
+        return Ok(metadata.get_record::<BucketTokenRecord>(&()).await?.is_some_and(|token| token.path == path));
+    }
+    if let Some(previous) = previous.filter(|token| token.path.starts_with(TOKEN_PREFIX) && token.path != path) {
+        let objects = objects.clone();
+        tokio::spawn(async move { objects.delete(&previous.path.as_str().into()).await });
+    }
+    Ok(true)
+}
+
+/// Succeeds if a controller finds `path`, and no verified node misses it.
+///
+/// Without a controller, a node that has missed a move of the stopped cluster would make the new bucket outdated.
+async fn ask_running_nodes(context: &NodeContext, path: &str) -> Result<()> {
+    let mut nodes = context.metadata.list_known_records::<NodeRecord>(&()).await?;
+    nodes.retain(|node| node.name != context.name);
+    nodes.shuffle(&mut rand::rng());
+    let controllers = nodes.iter().filter(|node| node.role == NodeRole::Controller);
+    let storage_nodes = nodes.iter().filter(|node| matches!(node.role, NodeRole::LogServer | NodeRole::PageServer));
+    let request = &HasObject { path: path.to_owned() };
+    let mut calls = FuturesUnordered::new();
+    for node in controllers.chain(storage_nodes.take(MAX_STORAGE_PEER_COUNT)) {
+        calls.push(async move { (context.rpc.send_call(&node.control_address, request, REPLY_TIMEOUT).await, node) });
+    }
+    let mut is_confirmed = context.role == NodeRole::Controller;
+    let mut deadline = Instant::now() + if is_confirmed { REPLY_GRACE_PERIOD } else { REPLY_TIMEOUT };
+    while let Ok(Some((reply, node))) = timeout_at(deadline, calls.next()).await {
+        match reply {
+            Ok(false) => {
+                return Err(Error::refused(format!(
+                    "{} does not find the object {path} of {}, so one of them reaches a copy of the bucket",
+                    node.name, context.name
+                )));
+            }
+            Ok(true) if node.role == NodeRole::Controller => {
+                is_confirmed = true;
+                deadline = deadline.min(Instant::now() + REPLY_GRACE_PERIOD);
+            }
+            _ => {}
+        }
+    }
+    is_confirmed.then_some(()).ok_or_else(|| {
+        Error::unavailable("no controller has confirmed it; start one, and check its access to the object store")
+    })
+}
+
+async fn verify_bucket(context: &NodeContext, path: &str) -> Result<()> {
+    let NodeContext { metadata, objects, .. } = context;
+    let location = metadata.get_record::<BucketLocationRecord>(&()).await?;
+    objects.put(&path.into(), PutPayload::new()).await.map_err(Error::unavailable)?;
+    tokio::try_join!(require_token(metadata, objects), ask_running_nodes(context, path))?;
+    loop {
+        let current_location = metadata.get_record::<BucketLocationRecord>(&()).await?;
+        if current_location.as_deref() != location.as_deref() {
+            return Err(Error::unavailable("a controller has recorded another location of the bucket"));
+        }
+        // A move has the converse condition, so either it sees this token or this check sees the move.
+        let conditions = Transaction::new().require_current(&(), current_location.as_ref());
+        if replace_token(context, path, conditions).await? {
+            return Ok(());
+        }
+        // Nodes that start together share one new token, so that their attempts do not grow with their count.
+        require_token(metadata, objects).await?;
+        let latest_location = metadata.get_record::<BucketLocationRecord>(&()).await?;
+        if latest_location.map(|record| record.revision) == current_location.map(|record| record.revision) {
+            objects.delete(&path.into()).await.ok();
+            return Ok(());
+        }
+    }
+}
+
+#[async_trait]
+impl UploadCheck for TokenCheck {
+    async fn check_upload(&self, path: &Path) -> Result<()> {
+        let is_database_object = path.as_ref().starts_with(DATABASES_PREFIX);
+        if is_database_object {
+            let mut verification = self.verification.subscribe();
+            timeout(UPLOAD_WAIT_TIMEOUT, verification.wait_for(|result| result.is_ok() || is_refusal(result)))
+                .await
+                .ok();
+            self.has_new_upload.store(true, Ordering::Relaxed);
+        }
+        let result = self.verification.borrow().clone();
+        if is_database_object || (is_refusal(&result) && !path.as_ref().starts_with(TOKEN_PREFIX)) {
+            result.map_err(|error| Error::unavailable(format!("the bucket is not verified yet: {}", error.message)))?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,95 @@
+"""Among copies of the bucket at one address, a cluster uses only the one with its token, and needs no majority for that."""
+
+import re
+
+from reproductions.harness import (
+    FIRST_PROXY_PORT,
+    SERVICE_ROLES,
+    assert_equal,
+    assert_true,
+    define_case,
+    find_paths,
+    require_condition,
+    require_equal,
+    run_query,
+    wait_until,
+)
+from reproductions.metadata.identity import (
+    COPY_KEY_ID,
+    FILL_JOURNAL_SEGMENTS,
+    JOURNAL_SEGMENT_BYTES,
+    RoutingProxy,
+    get_journal_bytes,
+    read_node_log,
+    stop_cluster_and_serve_copy,
+)
+from reproductions.support.databases import COUNT_ORDERS, FAST_ARCHIVING, INSERT_ORDERS, start_database, wait_for_query
+from reproductions.support.disasters import kill_nodes_together
+from reproductions.support.nodes import replace_configuration
+
+
+@define_case(timeout_seconds=300)
+def check_most_controllers_on_a_copy_of_the_bucket_verify_no_log_server(context):
+    """One of three controllers runs with the page servers, and they crash. The other two then start with the log servers.
+
+    Trigger: those reach an earlier copy at the bucket's address. Control: they reach the bucket.
+    """
+    cluster, uri = start_database(context, cluster_flags=("--controllers", 3), settings=FAST_ARCHIVING)
+    other_uri = cluster.create_database("other")
+    stop_cluster_and_serve_copy(context, cluster)
+    proxy = RoutingProxy(FIRST_PROXY_PORT, cluster.nodes["object-store-1"]["control_port"])
+    proxy.start_serving(context)
+    configuration = replace_configuration(cluster, f"127.0.0.1:{proxy.target_port}", f"127.0.0.1:{proxy.port}")
+    log_servers, first_nodes = cluster.list_nodes("log-server"), ["controller-1", *cluster.list_nodes("page-server")]
+    bucket = cluster.get_data_directory("object-store-1") / "objects"
+    copied_tokens = find_paths(bucket, "*/bucket-checks/*")
+
+    def start_nodes(text, names):
+        cluster.configuration_path.write_text(text)
+        for name in names:
+            cluster.start_node(name)
+
+    start_nodes(configuration, cluster.list_nodes("etcd", "object-store") + first_nodes)
+    wait_until(lambda: not all(path.exists() for path in copied_tokens), 60)
+    kill_nodes_together(cluster, first_nodes)
+    copy_configuration = re.sub(r'key_id = ".*"', f'key_id = "{COPY_KEY_ID}"', configuration)
+    start_nodes(
+        copy_configuration if context.should_inject_fault else configuration,
+        ["controller-2", "controller-3", *log_servers],
+    )
+    start_nodes(configuration, cluster.list_nodes("gateway") + first_nodes + cluster.list_nodes("compute-agent"))
+    require_equal("rows after the restart", wait_for_query(uri, COUNT_ORDERS, 60), [(1000,)])
+    require_equal("result on the other database", wait_for_query(other_uri, "SELECT 1", 60), [(1,)])
+    run_query(uri, INSERT_ORDERS)
+    run_query(other_uri, FILL_JOURNAL_SEGMENTS)
+
+    def has_settled(name):
+        is_refused = "reaches a copy" in read_node_log(cluster, name)
+        return is_refused or get_journal_bytes(cluster.nodes[name]) <= JOURNAL_SEGMENT_BYTES
+
+    has_all_settled = wait_until(lambda: all(map(has_settled, log_servers)), 90)
+    require_condition(has_all_settled, "a log server has neither recycled its journal nor refused the copy")
+    kill_nodes_together(cluster, cluster.list_nodes(*SERVICE_ROLES))
+    cluster.require_command("cluster", "up")
+    assert_equal("rows with the correct address", wait_for_query(uri, COUNT_ORDERS, 45), [(2000,)])
+
+
+@define_case(timeout_seconds=150)
+def check_storage_nodes_restart_and_upload_with_one_of_two_controllers(context):
+    """Trigger: a controller is down while all storage nodes restart. Control: it runs.
+
+    The uploads must also replace the token, so that a copy from before them is refused.
+    """
+    cluster = context.start_cluster("--controllers", 2)
+    if context.should_inject_fault:
+        cluster.kill_node("controller-2")
+    names = cluster.list_nodes("log-server", "page-server")
+    kill_nodes_together(cluster, names)
+    for name in names:
+        cluster.start_node(name)
+    result = cluster.run_command("database", "create", "shop", timeout_seconds=60)
+    assert_true(result.exit_code == 0, f"database create: {result}")
+    bucket = cluster.get_data_directory("object-store-1") / "objects"
+    tokens = find_paths(bucket, "*/bucket-checks/*")
+    cluster.create_database("other")
+    assert_true(wait_until(lambda: not all(path.exists() for path in tokens), 60), "no upload has replaced the token")
