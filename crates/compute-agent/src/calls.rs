@@ -12,6 +12,7 @@ use branchline_rpc::calls::agent::*;
 use branchline_rpc::calls::archiving::CheckArchiveTimeline;
 use branchline_rpc::calls::conditional::{Conditional, WaitForConditionalCalls};
 use branchline_rpc::calls::dependencies::{ListRequirements, PresumeRequirements, ProbeDependencies};
+use branchline_rpc::calls::schema_diff::CompareSchemas;
 use branchline_rpc::calls::scrub::ListTablesInRanges;
 use branchline_rpc::calls::subscriptions::{DisableSubscriptions, ListDisabledSubscriptions};
 use branchline_types::{Error, Result};
@@ -21,7 +22,7 @@ use crate::agent::Agent;
 use crate::catalog_lease::GrantCatalogLease;
 use crate::compute::StandbyRequest;
 use crate::endpoint_state::run_conditional_change;
-use crate::owner_role::{create_owner_role, revoke_stale_login};
+use crate::owner_role::{create_owner_role, revoke_stale_login, set_role_login};
 use crate::role::{Assignment, Role};
 use crate::server::Server;
 use crate::subscriptions::{disable_subscriptions, list_disabled_subscriptions, stop_workers};
@@ -92,6 +93,13 @@ pub fn build_routes(agent: &Arc<Agent>) -> Router {
         })
         .add_handler(|agent, call: CreateOwnerRole| async move {
             create_owner_role(&agent.cluster.records, &agent.get_primary(call.branch).await?.server, call).await
+        })
+        .add_handler(|agent, call: SetRoleLogin| async move {
+            set_role_login(&agent.cluster.records, &agent.get_primary(call.branch).await?.server, call).await
+        })
+        .add_handler(|agent, CompareSchemas { base, branch, database }| async move {
+            let (base, branch) = tokio::try_join!(agent.get_primary(base), agent.get_primary(branch))?;
+            crate::schema_diff::compare_schemas([&base.server.admin, &branch.server.admin], database.as_deref()).await
         })
         .add_handler(|agent, FenceRoute { branch, endpoint, min_version }| async move {
             agent.get_primary(branch).await?.server.shared.set_min_route_version(&endpoint, min_version)

@@ -12,6 +12,8 @@ use crate::admin::{AdminSessions, BOOTSTRAP_SUPERUSER_OID, build_membership_dele
 /// The settings of a token's branch. The login can read the empty ones, and a command or a connection string often has a key.
 pub const CLEARED_SETTINGS: &[(&str, &str)] = &[
     (TOKEN_ROLE_SETTING, BRANCH_OWNER_ROLE),
+    // The login can act as a role that its migration creates, as it can for the earlier ones.
+    ("createrole_self_grant", "set, inherit"),
     ("archive_command", ""),
     ("archive_cleanup_command", ""),
     ("primary_conninfo", ""),

@@ -46,6 +46,7 @@ pub async fn monitor_primary(
             follow_settings(&records.databases, branch, server),
             crate::dependencies::publish_requirements(records, branch, server),
             owner_role::follow_token(records, branch, server),
+            crate::storage_limit::follow_storage_limit(records, branch, server),
             backpressure::regulate_writer(cluster, metrics, branch, &primary.writer, status),
             hot_set_publisher.publish_hot_sets(status),
         );

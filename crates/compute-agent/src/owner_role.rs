@@ -6,24 +6,25 @@
 
 use std::time::Duration;
 
-use branchline_metadata::records::TokenGrantRecord;
-use branchline_rpc::calls::agent::{BRANCH_OWNER_ROLE, CreateOwnerRole};
+use branchline_metadata::records::{TokenGrantRecord, TokenLogins};
+use branchline_rpc::calls::agent::{BRANCH_OWNER_ROLE, CreateOwnerRole, SetRoleLogin};
 use branchline_rpc::isolate_panic;
-use branchline_types::{BranchId, Error, Result, ResultExt, Timestamp};
+use branchline_types::{BranchId, Error, ErrorKind, Result, ResultExt, Timestamp};
 use rustix::process::Signal;
 use tokio::sync::MutexGuard;
 use tokio::time::{sleep, timeout};
 use tokio_postgres::Client;
 
 use crate::admin::{
-    AdminSessions, BOOTSTRAP_SUPERUSER_OID, build_comment_change, build_membership_deletion, convert_sql_error,
-    query_json, roll_back_prepared_transactions,
+    AdminSessions, BOOTSTRAP_SUPERUSER_OID, build_comment_change, build_membership_deletion, build_name_expression,
+    build_text_expression, convert_sql_error, query_json, roll_back_prepared_transactions,
 };
 use crate::credentials::{PRIVILEGED_ROLES_QUERY, remove_credentials};
 use crate::directory::ServerDirectory;
 use crate::records::Records;
 use crate::server::Server;
 use crate::settings::write_login_rules;
+use crate::storage_limit::apply_storage_limit;
 use crate::superuser_password::apply_password_rotation;
 
 /// No role can be a member of this one, so only a superuser can write its comment. `pg_dumpall` omits it.
@@ -40,7 +41,7 @@ const CHECK_INTERVAL: Duration = Duration::from_secs(5);
 const CREATE_ROLE_SQL: &str = "
     INSERT INTO pg_authid SELECT pg_nextoid('pg_authid', 'oid', 'pg_authid_oid_index'), '{role}',
         false, true, false, true, false, false, false, -1 WHERE to_regrole('{role}') IS NULL;
-    UPDATE pg_authid SET rolsuper = false, rolinherit = true, rolcreaterole = false, rolcreatedb = true, rolcanlogin = true,
+    UPDATE pg_authid SET rolsuper = false, rolinherit = true, rolcreaterole = true, rolcreatedb = true, rolcanlogin = true,
         rolreplication = false, rolbypassrls = true, rolconnlimit = -1, rolpassword = '{verifier}', rolvaliduntil = NULL
         WHERE rolname = '{role}';
     {membership_deletion};
@@ -49,7 +50,7 @@ const CREATE_ROLE_SQL: &str = "
         UNION SELECT member FROM pg_auth_members JOIN excluded ON roleid = excluded.oid)
     INSERT INTO pg_auth_members
     SELECT pg_nextoid('pg_auth_members', 'oid', 'pg_auth_members_oid_index'), oid, '{role}'::regrole, {grantor},
-        false, true, true
+        position('pg_'::bytea IN namesend(rolname)) <> 1, true, true
     FROM pg_authid WHERE oid NOT IN (TABLE excluded) AND (position('pg_'::bytea IN namesend(rolname)) <> 1
         OR rolname IN ('pg_read_all_data', 'pg_write_all_data', 'pg_monitor'))";
 const DATABASE_GRANTS_QUERY: &str = "SELECT to_json(
@@ -91,7 +92,7 @@ fn build_owner_oid() -> String {
 }
 
 pub async fn create_owner_role(records: &Records, server: &Server, call: CreateOwnerRole) -> Result<()> {
-    let CreateOwnerRole { branch, grant_id, password, password_id } = call;
+    let CreateOwnerRole { branch, grant_id, password_id, verifier } = call;
     if records.branches.get_record(&branch).is_none_or(|record| record.owner.is_none()) {
         return Err(Error::refused(format!("no token owns branch {branch}")));
     }
@@ -118,11 +119,56 @@ pub async fn create_owner_role(records: &Records, server: &Server, call: CreateO
         .replace("{privileged_roles}", PRIVILEGED_ROLES_QUERY)
         .replace("{grantor}", &BOOTSTRAP_SUPERUSER_OID.to_string())
         .replace("{membership_deletion}", &build_membership_deletion(&format!("{owner_oid} IN (roleid, member)")))
-        .replace("{verifier}", &postgres_protocol::password::scram_sha_256(password.expose_value().as_bytes()));
+        .replace("{verifier}", verifier.expose_value());
     let grants: String = query_json(&session, &DATABASE_GRANTS_QUERY.replace("{role}", BRANCH_OWNER_ROLE)).await?;
     let statements =
         format!("{statements}; {grants}; {}", build_comment_change(MARKER_ROLE_OID, Some(comment.as_bytes())));
     server.admin.execute_with_priority(&session, &statements).await
+}
+
+/// The token gains no privilege: after `SET ROLE`, it could set that role's password itself.
+pub async fn set_role_login(records: &Records, server: &Server, call: SetRoleLogin) -> Result<()> {
+    let SetRoleLogin { branch, grant_id, role, verifier } = call;
+    let login = lock_login(records, branch, server).await?;
+    if *login != Some(grant_id) {
+        return Err(Error::refused(format!("the token of branch {branch} is deleted or has expired")));
+    }
+    let session = server.admin.open_session().await?;
+    let name = build_name_expression(&role);
+    let is_allowed = format!("NOT rolsuper AND pg_has_role('{BRANCH_OWNER_ROLE}', oid, 'SET')");
+    let query = format!(
+        "SELECT to_json(ARRAY(SELECT json_build_array({is_allowed}, rolcanlogin) FROM pg_authid WHERE rolname = {name}))"
+    );
+    let problem = match query_json::<Vec<(bool, bool)>>(&session, &query).await?.pop() {
+        None => "it does not exist on the branch",
+        Some((false, _)) => "it is a superuser, or branch_owner cannot SET ROLE to it",
+        Some((_, false)) => "it lacks the attribute LOGIN",
+        Some(_) => {
+            let Some(verifier) = verifier.map(|verifier| build_text_expression(verifier.expose_value())) else {
+                return Ok(());
+            };
+            let statement = format!(
+                "UPDATE pg_authid SET rolpassword = {verifier}, rolvaliduntil = NULL \
+                WHERE rolname = {name} AND {is_allowed} AND rolpassword IS DISTINCT FROM {verifier}"
+            );
+            return server.admin.execute_with_priority(&session, &statement).await;
+        }
+    };
+    Err(Error::refused(format!("a token cannot log in as role {role:?}: {problem}")))
+}
+
+/// Makes the URIs from before a reset valid. A role that the parent no longer has is skipped.
+async fn restore_logins(records: &Records, branch: BranchId, server: &Server) -> Result<()> {
+    let logins = records.branches.get_record(&branch).and_then(|record| record.token_logins.clone());
+    let Some(TokenLogins { grant_id, password_id, owner_verifier, role_verifiers }) = logins else { return Ok(()) };
+    let ignore_refusal = |error: Error| if error.kind == ErrorKind::Refused { Ok(()) } else { Err(error) };
+    let call = CreateOwnerRole { branch, grant_id, password_id, verifier: owner_verifier };
+    create_owner_role(records, server, call).await.or_else(ignore_refusal)?;
+    for (role, verifier) in role_verifiers {
+        let call = SetRoleLogin { branch, grant_id, role, verifier: Some(verifier) };
+        set_role_login(records, server, call).await.or_else(ignore_refusal)?;
+    }
+    Ok(())
 }
 
 /// Returns the grant ID of the token that has a login. A server that a swap has promoted knows it only from the marker.
@@ -301,7 +347,12 @@ impl StartLoginCheck {
     pub async fn admit_clients(self, records: &Records, server: &Server) -> Result<()> {
         if self.is_needed {
             let preparation = isolate_panic(prepare_logins(records, self.branch, &server.admin));
-            *server.owner_login_lock.lock().await = preparation.await?;
+            let grant_id = preparation.await?;
+            *server.owner_login_lock.lock().await = grant_id;
+            if grant_id.is_none() {
+                isolate_panic(restore_logins(records, self.branch, server)).await?;
+            }
+            apply_storage_limit(records, self.branch, server)?;
             write_login_rules(&server.directory, true)?;
             // The postmaster handles a pending reload before it accepts another connection.
             server.postmaster.send_signal(Signal::HUP);

@@ -30,6 +30,8 @@ pub(crate) struct Duties {
     refuses_clients: bool,
     /// The metadata backup may lack the branch, so the loss of etcd could lose its commits.
     lacks_backup: bool,
+    /// The token that owns the branch has more storage than it may.
+    exceeds_storage_limit: bool,
 }
 
 impl Routing {
@@ -45,6 +47,10 @@ impl Routing {
 
     pub fn refuses_clients(&self) -> bool {
         self.duties.refuses_clients
+    }
+
+    pub fn exceeds_storage_limit(&self) -> bool {
+        self.duties.exceeds_storage_limit
     }
 
     pub fn lacks_backup(&self) -> bool {
@@ -81,6 +87,10 @@ impl SharedServer {
     /// A login that does not see a refusal is already visible in `pg_stat_activity`.
     pub fn set_refuses_clients(&self, refuses_clients: bool) -> Result<()> {
         self.update_routing(|routing| routing.duties.refuses_clients = refuses_clients)
+    }
+
+    pub fn set_exceeds_storage_limit(&self, is_exceeded: bool) -> Result<()> {
+        self.update_routing(|routing| routing.duties.exceeds_storage_limit = is_exceeded)
     }
 
     pub fn set_lacks_backup(&self, lacks_backup: bool) -> Result<()> {

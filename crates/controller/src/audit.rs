@@ -27,7 +27,7 @@ const RECORDED_FIELDS: &str = "accept_collation_change dry_run \
                                lifetime_seconds max_branch_count max_branch_ttl_seconds name node parent \
                                postgres_directory restore_logins retention_seconds rules scheduled_jobs_paused scope \
                                shard_count standby_count target ttl_seconds \
-                               copy_name database \
+                               base copy_name database max_storage_bytes remove_ttl replace \
                                add_columns apply batched keep_columns merge run skip_conflicts skip_tables table xids";
 
 pub fn extract_parameters(body: &[u8]) -> serde_json::Map<String, serde_json::Value> {

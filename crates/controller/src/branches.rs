@@ -6,27 +6,34 @@ use branchline_metadata::records::*;
 use branchline_metadata::{RecordKey, Transaction, Versioned, pins};
 use branchline_types::{BranchId, Error, Result, ScheduledJobs, Timestamp};
 
-use crate::api::{CreateBranch, MAIN_BRANCH, Target, Token, WRITES_BRANCH};
+use crate::api::{CreateBranch, MAIN_BRANCH, Target, WRITES_BRANCH};
 use crate::controller::Controller;
 use crate::limits::{MAX_TTL_SECONDS, validate_cache_bytes};
-use crate::records::ReplacedLoginsRecord;
+use crate::records::{BranchSizeRecord, ReplacedLoginsRecord};
 use crate::request::RequestId;
 use crate::sources::{self, ResolvedSource};
 use crate::template_records::TemplateRecord;
-use crate::tokens::{self, Caller, TokenRecord};
+use crate::tokens::{self, Caller};
 use crate::{computes, names, targets};
 
 /// Keeps a branch record far below etcd's limit on the size of a request.
 const MAX_ANCESTOR_COUNT: usize = 1000;
+/// Lets a temporary copy's server close its log.
+const COPY_PURGE_DELAY: Duration = Duration::from_secs(60);
 
-async fn reserve_name(
+pub async fn reserve_name(
     controller: &Controller,
     database: &DatabaseRecord,
     name: &str,
     id: BranchId,
+    has_owner: bool,
 ) -> Result<Transaction> {
     names::validate_name("branch", name)?;
-    Ok(require_unused_name(controller, database, name).await?.put_record(&BranchNameRecord { name: name.into(), id }))
+    Ok(require_unused_name(controller, database, name).await?.put_record(&BranchNameRecord {
+        name: name.into(),
+        id,
+        has_owner,
+    }))
 }
 
 /// Returns the conditions that no branch and no template has `name`.
@@ -69,21 +76,45 @@ pub async fn build_creation_from_source(
     owner: Option<String>,
     source: impl Future<Output = Result<ResolvedSource>>,
 ) -> Result<(Transaction, BranchId)> {
-    if options.ttl_seconds.is_some_and(|ttl| !(1..=MAX_TTL_SECONDS).contains(&ttl)) {
-        return Err(Error::invalid_input(format!("ttl_seconds must be between 1 and {MAX_TTL_SECONDS}")));
+    validate_creation(options, owner.is_some())?;
+    let id = BranchId::new(database.id, rand::random());
+    let (reservation, source) =
+        tokio::join!(reserve_name(controller, database, &options.name, id, owner.is_some()), source);
+    let (transaction, branch) = add_fork(controller, database, reservation?, id, options, owner, source?).await?;
+    Ok((transaction.put_record(&branch), id))
+}
+
+pub fn validate_ttl(ttl_seconds: Option<u64>) -> Result<()> {
+    match ttl_seconds {
+        None | Some(1..=MAX_TTL_SECONDS) => Ok(()),
+        Some(_) => Err(Error::invalid_input(format!("ttl_seconds must be between 1 and {MAX_TTL_SECONDS}"))),
     }
+}
+
+pub fn validate_creation(options: &CreateBranch, has_owner: bool) -> Result<()> {
+    validate_ttl(options.ttl_seconds)?;
     // After the deletion of `main`, its URIs must not lead to a branch that a token controls.
-    if owner.is_some() && options.name == MAIN_BRANCH {
+    if has_owner && options.name == MAIN_BRANCH {
         return Err(Error::refused(format!("only an admin token can create a branch named {MAIN_BRANCH}")));
     }
-    if owner.is_some() && options.allow_outbound {
+    if has_owner && options.allow_outbound {
         return Err(Error::refused("only an admin token can create a branch with --allow-outbound"));
     }
     options.cache_bytes.map(validate_cache_bytes).transpose()?;
-    let id = BranchId::new(database.id, rand::random());
-    let (reservation, source) = tokio::join!(reserve_name(controller, database, &options.name, id), source);
-    let mut transaction = reservation?;
-    let ResolvedSource { branch: source, ancestry, target, writes } = source?;
+    Ok(())
+}
+
+/// Adds the pin and the log of the new branch `id`. The caller adds the returned record, and its name.
+pub async fn add_fork(
+    controller: &Controller,
+    database: &DatabaseRecord,
+    mut transaction: Transaction,
+    id: BranchId,
+    options: &CreateBranch,
+    owner: Option<String>,
+    source: ResolvedSource,
+) -> Result<(Transaction, BranchRecord)> {
+    let ResolvedSource { branch: source, ancestry, target, writes } = source;
     if let Some(writes) = &writes {
         transaction = transaction.require_unchanged(writes);
     }
@@ -116,6 +147,8 @@ pub async fn build_creation_from_source(
         created_at: now,
         expires_at: options.ttl_seconds.map(|ttl| now + Duration::from_secs(ttl)),
         is_protected: false,
+        token_logins: None,
+        original_id: None,
         cache_bytes: options.cache_bytes,
         allows_outbound: options.allow_outbound,
         scheduled_jobs: ScheduledJobs::default(),
@@ -126,11 +159,21 @@ pub async fn build_creation_from_source(
         masking: source.derive_child_masking(),
     };
     let log = LogRecord::new(id, fork.position, database.wal_segment_bytes, now);
-    Ok((transaction.require_unchanged(&source).put_record(&branch).put_record(&log), id))
+    Ok((transaction.require_unchanged(&source).put_record(&log), branch))
 }
 
 /// The branch keeps its data for the undelete window, and for as long as it has descendants.
 pub async fn build_deletion(
+    controller: &Controller,
+    database: &DatabaseRecord,
+    branch: &Versioned<BranchRecord>,
+) -> Result<Transaction> {
+    let transaction = build_tombstone(controller, database, branch).await?;
+    Ok(transaction.delete_record::<BranchNameRecord>(&(database.id, branch.name.clone())))
+}
+
+/// Like [`build_deletion`], but the name stays reserved.
+pub async fn build_tombstone(
     controller: &Controller,
     database: &DatabaseRecord,
     branch: &Versioned<BranchRecord>,
@@ -157,7 +200,6 @@ pub async fn build_deletion(
     Ok(Transaction::new()
         .require_unchanged(branch)
         .put_record(&BranchRecord { deleted_at: Some(controller.clock.get_time()), ..branch.value.clone() })
-        .delete_record::<BranchNameRecord>(&(database.id, branch.name.clone()))
         .delete_record::<ComputeRecord>(&branch.id))
 }
 
@@ -181,34 +223,12 @@ pub async fn delete_branch(
 
 /// Returns `None` for a branch that is not deleted.
 pub fn get_undelete_deadline(database: &DatabaseRecord, branch: &BranchRecord) -> Option<Timestamp> {
-    Some(database.get_undelete_deadline(branch.deleted_at?))
-}
-
-/// Restores the most recently deleted branch of this name, without its TTL if that has expired.
-pub async fn undelete_branch(
-    controller: &Controller,
-    request: &RequestId,
-    database: &DatabaseRecord,
-    name: &str,
-) -> Result<BranchId> {
-    let build_transaction = || async {
-        let branches = controller.metadata.list_records::<BranchRecord>(&database.id).await?;
-        let now = controller.clock.get_time();
-        let latest = branches.iter().filter(|branch| branch.name == name).max_by_key(|branch| branch.deleted_at);
-        let build_refusal = || {
-            Error::refused(format!(
-                "no branch {}/{name} was deleted within the shorter of 24 hours and the retention",
-                database.name
-            ))
-        };
-        let branch = latest.ok_or_else(build_refusal)?;
-        let transaction = reserve_name(controller, database, name, branch.id).await?;
-        get_undelete_deadline(database, branch).filter(|deadline| now <= *deadline).ok_or_else(build_refusal)?;
-        let expires_at = branch.expires_at.filter(|expires_at| *expires_at > now);
-        let restored = BranchRecord { deleted_at: None, expires_at, ..branch.value.clone() };
-        Ok((transaction.require_unchanged(branch).put_record(&restored), branch.id))
-    };
-    request.commit_once(controller, "undelete", build_transaction).await
+    let deleted_at = branch.deleted_at?;
+    Some(if branch.is_schema_copy() {
+        deleted_at + COPY_PURGE_DELAY
+    } else {
+        database.get_undelete_deadline(deleted_at)
+    })
 }
 
 pub async fn set_protection(
@@ -238,6 +258,7 @@ pub async fn set_protection(
 pub fn delete_branch_records(transaction: Transaction, prefix: &impl RecordKey) -> Transaction {
     transaction
         .delete_records::<BranchRecord>(prefix)
+        .delete_records::<BranchSizeRecord>(prefix)
         .delete_records::<ReplacedLoginsRecord>(prefix)
         .delete_records::<LogRecord>(prefix)
         .delete_records::<ArchiveRecord>(prefix)
@@ -266,40 +287,4 @@ pub async fn resolve_allowed_source(
     let source = sources::resolve_source(controller, database, parent, options.target).await?;
     caller.check_source(&source.branch)?;
     Ok(source)
-}
-
-/// Returns the transaction that creates a branch within the limits of the caller's token.
-pub async fn build_limited_creation(
-    controller: &Controller,
-    caller: &Caller,
-    database: &DatabaseRecord,
-    options: &CreateBranch,
-) -> Result<(Transaction, BranchId)> {
-    let Some(Token { name, max_branch_count, max_branch_ttl_seconds, .. }) = caller.get_limited_token() else {
-        return build_creation(controller, database, options, None).await;
-    };
-    if let Some((ttl, max_ttl)) =
-        options.ttl_seconds.zip(*max_branch_ttl_seconds).filter(|(ttl, max_ttl)| ttl > max_ttl)
-    {
-        return Err(Error::refused(format!("token {name} allows a TTL of at most {max_ttl} s, not {ttl} s")));
-    }
-    let options = CreateBranch { ttl_seconds: options.ttl_seconds.or(*max_branch_ttl_seconds), ..options.clone() };
-    let source = Box::pin(resolve_allowed_source(controller, caller, database, &options));
-    let (transaction, id) =
-        build_creation_from_source(controller, database, &options, Some(name.clone()), source).await?;
-    let Some(max_count) = *max_branch_count else { return Ok((transaction, id)) };
-    // Each creation rewrites the token's record, so concurrent ones conflict and count again.
-    let record = controller.metadata.get_required::<TokenRecord>(name).await?;
-    let branches = controller.metadata.list_records::<BranchRecord>(&()).await?;
-    let mut deleted_databases = controller.metadata.list_records::<DatabaseRecord>(&()).await?;
-    deleted_databases.retain(|database| database.deleted_at.is_some());
-    let owned = (branches.iter())
-        .filter(|branch| branch.owner.as_ref() == Some(name) && branch.deleted_at.is_none())
-        .filter(|branch| deleted_databases.iter().all(|database| database.id != branch.id.get_database()));
-    if owned.count() >= max_count as usize {
-        return Err(Error::refused(format!(
-            "token {name} has reached its limit of {max_count} branches; delete one first"
-        )));
-    }
-    Ok((transaction.require_unchanged(&record).put_record(&record.value), id))
 }

@@ -6,7 +6,7 @@ use std::time::Duration;
 use branchline_log::LogClient;
 use branchline_metadata::records::{
     BranchRecord, ComputeRecord, ComputeStatusRecord, DatabaseRecord, DependencyTables, EndpointRecord, EventRecord,
-    NodeRecord, ReplicaSetRecord, ShardMapRecord, WritesPeriodRecord,
+    NodeRecord, ReplicaSetRecord, ShardMapRecord, TokenGrantRecord, WritesPeriodRecord,
 };
 use branchline_metadata::{BackupProgress, Metadata, TableCache};
 use branchline_node::NodeContext;
@@ -20,7 +20,7 @@ use crate::clock::ClusterClock;
 use crate::liveness::{Liveness, NodeEvidence, Observations, decide_liveness};
 use crate::operation_records::OperationRecord;
 use crate::recent_faults::RecentFaults;
-use crate::records::PurgeRecord;
+use crate::records::{BranchSizeRecord, PurgeRecord};
 use crate::reservations::Reservations;
 
 pub const RETRY_DELAY: Duration = Duration::from_millis(50);
@@ -61,6 +61,8 @@ pub struct Controller {
     pub operations: TableCache<OperationRecord>,
     pub events: TableCache<EventRecord>,
     pub purges: TableCache<PurgeRecord>,
+    pub branch_sizes: TableCache<BranchSizeRecord>,
+    pub token_grants: TableCache<TokenGrantRecord>,
     pub backup_progress: BackupProgress,
 }
 
@@ -90,6 +92,8 @@ impl Controller {
             operations: metadata.watch_table().await?,
             events: metadata.watch_table().await?,
             purges: metadata.watch_table().await?,
+            branch_sizes: metadata.watch_table().await?,
+            token_grants: metadata.watch_table().await?,
             backup_progress: BackupProgress::start(&metadata).await?,
             context,
             config,

@@ -116,6 +116,8 @@ impl PendingDatabase {
             created_at: database.created_at,
             expires_at: None,
             is_protected: false,
+            token_logins: None,
+            original_id: None,
             cache_bytes: None,
             allows_outbound: false,
             scheduled_jobs: ScheduledJobs::ENABLED,
@@ -147,7 +149,7 @@ impl PendingDatabase {
             .delete_record::<CreationRecord>(&id)
             .put_record(&DatabaseRecord { is_ready: true, history_start, ..self.database.clone() })
             .put_record(&DatabaseNameRecord { name: name.clone(), id })
-            .put_record(&BranchNameRecord { name: MAIN_BRANCH.into(), id: self.root })
+            .put_record(&BranchNameRecord { name: MAIN_BRANCH.into(), id: self.root, has_owner: false })
             .put_record(&EndpointRecord::new(branchline_gateway::WRITES_ENDPOINT, self.root, false))
             .put_record(&EndpointRecord::new(crate::following_endpoints::READS_ENDPOINT, self.root, true)))
     }

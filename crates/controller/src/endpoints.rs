@@ -294,7 +294,7 @@ async fn build_route_change(
 }
 
 /// Returns the errors of the reachable gateways.
-async fn call_gateways(controller: &Controller, call: &impl Call<Response = ()>, timeout: Duration) -> Vec<Error> {
+pub async fn call_gateways(controller: &Controller, call: &impl Call<Response = ()>, timeout: Duration) -> Vec<Error> {
     let nodes = controller.nodes.list_records(&());
     let gateways = nodes.iter().filter(|node| node.role == NodeRole::Gateway && node.is_reachable);
     let results = join_all(gateways.map(|gateway| controller.call_node(&gateway.name, call, timeout))).await;

@@ -36,7 +36,7 @@ fn format_snapshot_prefix(job: &str) -> String {
     format!("job-{job}-")
 }
 
-async fn delete_snapshot(controller: &Controller, database: &DatabaseRecord, id: BranchId) -> Result<()> {
+pub async fn delete_snapshot(controller: &Controller, database: &DatabaseRecord, id: BranchId) -> Result<()> {
     while let Some(branch) = controller.metadata.get_record::<BranchRecord>(&id).await?
         && branch.deleted_at.is_none()
     {

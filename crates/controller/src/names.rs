@@ -46,13 +46,18 @@ pub async fn find_branch(
         return get_live_branch(controller, wait_for_settled_writes(controller, database).await?.branch).await;
     }
     validate_name("branch", name)?;
-    let branch = match controller.metadata.get_record::<BranchNameRecord>(&(database.id, name.to_owned())).await? {
-        Some(record) => controller.metadata.get_record::<BranchRecord>(&record.id).await?,
-        None => None,
-    };
-    branch.filter(|branch| branch.deleted_at.is_none()).ok_or_else(|| {
-        Error::not_found(format!("branch {0}/{name} does not exist; see `branchline branch list {0}`", database.name))
-    })
+    let key = (database.id, name.to_owned());
+    let mut deleted_id = None;
+    // A reset between the two reads gives the name to another branch.
+    while let Some(record) = controller.metadata.get_record::<BranchNameRecord>(&key).await?
+        && deleted_id != Some(record.id)
+    {
+        match controller.metadata.get_record::<BranchRecord>(&record.id).await? {
+            Some(branch) if branch.deleted_at.is_none() => return Ok(branch),
+            _ => deleted_id = Some(record.id),
+        }
+    }
+    Err(Error::not_found(format!("branch {0}/{name} does not exist; see `branchline branch list {0}`", database.name)))
 }
 
 /// Like [`find_branch`], for a request that only reports. During a pending move, [`WRITES_BRANCH`] is still its source.
@@ -87,9 +92,34 @@ pub async fn get_live_branch(controller: &Controller, id: BranchId) -> Result<Ve
         (Some(deleted_at), Some(expires_at)) if expires_at <= deleted_at => {
             format!(", because it expired at {expires_at}")
         }
+        _ if is_replaced(controller, &branch) => {
+            ", because a reset or --replace has replaced it; connect again".to_owned()
+        }
         _ => String::new(),
     };
     Err(Error::not_found(format!("branch {}/{} was deleted{cause}", database.name, branch.name)))
+}
+
+fn is_replaced(controller: &Controller, branch: &BranchRecord) -> bool {
+    let branches = controller.branches.list_records(&branch.id.get_database());
+    branches.iter().any(|other| {
+        other.deleted_at.is_none() && other.id != branch.id && other.original_id == Some(branch.get_original_id())
+    })
+}
+
+/// Returns the branch `id`, or the one that resets have put in its place.
+pub async fn find_live_successor(
+    controller: &Controller,
+    database: &DatabaseRecord,
+    id: BranchId,
+) -> Result<Versioned<BranchRecord>> {
+    let previous = controller.metadata.get_required::<BranchRecord>(&id).await?;
+    if previous.deleted_at.is_none() {
+        return Ok(previous);
+    }
+    let current = find_branch(controller, database, &previous.name).await?;
+    let is_successor = current.get_original_id() == previous.get_original_id();
+    is_successor.then_some(current).ok_or_else(|| Error::not_found(format!("branch {} was deleted", previous.name)))
 }
 
 pub async fn find_endpoint(

@@ -66,3 +66,12 @@ impl PurgeRecord {
         Self { database, object_prefix, created_at: now, next_sweep_at: now }
     }
 }
+
+/// The size of one branch's own objects. It is stored if the branch counts towards a token's limit, or its database has
+/// too many objects for a request to list.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct BranchSizeRecord {
+    pub branch: BranchId,
+    pub byte_count: u64,
+}
+define_record!(BranchSizeRecord, "branch-sizes", BranchId, |size| size.branch);

@@ -90,7 +90,6 @@ async fn resolve_retained_source(
 }
 
 /// Resolves the latest commit of the parent of `branch`. For a template, that is its current version.
-#[allow(dead_code)]
 pub async fn resolve_parent(
     controller: &Controller,
     database: &DatabaseRecord,
@@ -99,7 +98,7 @@ pub async fn resolve_parent(
     let build_refusal = |reason| Error::refused(format!("branch {}/{} {reason}", database.name, branch.name));
     let parent = match (&branch.masking, branch.parent) {
         (Some(Masking::Child(origin)), _) => find_current_version(controller, database, &origin.template).await,
-        (_, Some(id)) => names::get_live_branch(controller, id).await,
+        (_, Some(id)) => names::find_live_successor(controller, database, id).await,
         (_, None) => return Err(build_refusal("has no parent")),
     };
     let parent = match parent {

@@ -1,20 +1,22 @@
-//! The total size of a database's objects. A request lists a bounded number of them; larger databases are measured in
+//! The sizes of a database's and its branches' objects. A request lists a bounded number of them; larger databases are measured in
 //! the background, and by `gc`.
 
+use std::collections::HashMap;
 use std::convert::Infallible;
 use std::time::Duration;
 
-use branchline_metadata::records::DatabaseRecord;
+use branchline_metadata::records::{BranchRecord, DatabaseRecord};
 use branchline_metadata::{Transaction, define_record};
-use branchline_types::{DatabaseId, Error, Result, Timestamp};
+use branchline_types::{BranchId, DatabaseId, Error, Result, Timestamp};
 use futures::{StreamExt, TryStreamExt};
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 
 use crate::controller::Controller;
+use crate::records::BranchSizeRecord;
 
 /// Two pages of an S3 listing.
-const MAX_INLINE_OBJECTS: usize = 2000;
+pub const MAX_INLINE_OBJECTS: usize = 2000;
 const INLINE_LISTING_TIMEOUT: Duration = Duration::from_secs(10);
 const PASS_INTERVAL: Duration = Duration::from_secs(600);
 /// A measurement stays valid for this long per object, so a database costs one listing request in 10 s at any size.
@@ -31,42 +33,92 @@ struct StorageSizeRecord {
 }
 define_record!(StorageSizeRecord, "storage-sizes", DatabaseId, |size| size.database);
 
-async fn sum_objects(controller: &Controller, database: DatabaseId, max_count: usize) -> Result<StorageSizeRecord> {
+pub struct StorageSize {
+    pub byte_count: u64,
+    /// Without a time, the sizes are lower bounds.
+    pub measured_at: Option<Timestamp>,
+    pub branch_bytes: HashMap<BranchId, u64>,
+}
+
+/// `path` is `databases/DATABASE/branches/NUMBER/...` for an object of a branch.
+fn parse_branch(database: DatabaseId, path: &str) -> Option<BranchId> {
+    let number = path.split_once("/branches/")?.1.split('/').next()?;
+    Some(BranchId::new(database, u64::from_str_radix(number, 16).ok()?))
+}
+
+/// Returns the sizes under `prefix`, and the number of listed objects.
+async fn sum_objects(
+    controller: &Controller,
+    database: DatabaseId,
+    prefix: String,
+    max_count: usize,
+) -> Result<(StorageSize, usize)> {
     let mut size =
-        StorageSizeRecord { database, byte_count: 0, object_count: 0, measured_at: controller.clock.get_time() };
-    let mut objects = controller.context.objects.list(Some(&database.get_object_prefix().into())).take(max_count);
+        StorageSize { byte_count: 0, measured_at: Some(controller.clock.get_time()), branch_bytes: HashMap::new() };
+    let mut object_count = 0;
+    let mut objects = controller.context.objects.list(Some(&prefix.into())).take(max_count);
     while let Some(object) =
         objects.try_next().await.map_err(|error| Error::unavailable(format!("object store: {error}")))?
     {
         size.byte_count += object.size;
-        size.object_count += 1;
+        object_count += 1;
+        if let Some(branch) = parse_branch(database, object.location.as_ref()) {
+            *size.branch_bytes.entry(branch).or_default() += object.size;
+        }
     }
-    Ok(size)
+    Ok((size, object_count))
 }
 
-/// Returns the bytes and the time of their measurement. Without a time, they are a lower bound.
-pub async fn get_storage_size(controller: &Controller, database: DatabaseId) -> Result<(u64, Option<Timestamp>)> {
+/// Returns the last background measurement if the database has `max_count` objects or more.
+pub async fn get_storage_size(controller: &Controller, database: DatabaseId, max_count: usize) -> Result<StorageSize> {
     // The size is only informational, so an outage of the object store must not fail or delay a command for long.
-    let listing = timeout(INLINE_LISTING_TIMEOUT, sum_objects(controller, database, MAX_INLINE_OBJECTS)).await;
-    let listed_bytes = match listing.map_err(Error::unavailable).flatten() {
-        Ok(size) if size.object_count < MAX_INLINE_OBJECTS => return Ok((size.byte_count, Some(size.measured_at))),
-        Ok(size) => size.byte_count,
+    let listing =
+        timeout(INLINE_LISTING_TIMEOUT, sum_objects(controller, database, database.get_object_prefix(), max_count))
+            .await;
+    let (mut byte_count, mut branch_bytes) = match listing.map_err(Error::unavailable).flatten() {
+        Ok((size, object_count)) if object_count < max_count => return Ok(size),
+        Ok((size, _)) => (size.byte_count, size.branch_bytes),
         Err(error) => {
             tracing::warn!(%database, %error, "the size of the database's objects was not measured");
-            0
+            Default::default()
         }
     };
     let stored = controller.metadata.get_record::<StorageSizeRecord>(&database).await?;
-    Ok(stored.map_or((listed_bytes, None), |size| (size.byte_count, Some(size.measured_at))))
+    byte_count = stored.as_ref().map_or(byte_count, |stored| stored.byte_count);
+    branch_bytes
+        .extend(controller.branch_sizes.list_records(&database).iter().map(|size| (size.branch, size.byte_count)));
+    Ok(StorageSize { byte_count, measured_at: stored.map(|stored| stored.measured_at), branch_bytes })
+}
+
+async fn store_branch_size(controller: &Controller, branch: BranchId, byte_count: u64) -> Result<()> {
+    if controller.branch_sizes.get_record(&branch).map_or(0, |size| size.byte_count) == byte_count {
+        return Ok(());
+    }
+    let transaction = Transaction::new().require_present::<BranchRecord>(&branch);
+    controller
+        .metadata
+        .commit_transaction(transaction.put_record(&BranchSizeRecord { branch, byte_count }))
+        .await
+        .map(drop)
+}
+
+pub async fn measure_branch_size(controller: &Controller, branch: BranchId) -> Result<()> {
+    let (size, _) = sum_objects(controller, branch.get_database(), branch.get_object_prefix(), usize::MAX).await?;
+    store_branch_size(controller, branch, size.byte_count).await
 }
 
 /// Lists all of the database's objects.
 pub async fn measure_storage_size(controller: &Controller, database: DatabaseId) -> Result<()> {
-    let size = sum_objects(controller, database, usize::MAX).await?;
-    match size.object_count < MAX_INLINE_OBJECTS {
-        true => delete_measurement(controller, database).await,
-        false => controller.metadata.put_record(&size).await.map(drop),
+    let measured_at = controller.clock.get_time();
+    let (size, object_count) = sum_objects(controller, database, database.get_object_prefix(), usize::MAX).await?;
+    if object_count < MAX_INLINE_OBJECTS {
+        return delete_measurement(controller, database).await;
     }
+    for branch in controller.branches.list_records(&database) {
+        store_branch_size(controller, branch.id, size.branch_bytes.get(&branch.id).copied().unwrap_or(0)).await?;
+    }
+    let record = StorageSizeRecord { database, byte_count: size.byte_count, object_count, measured_at };
+    controller.metadata.put_record(&record).await.map(drop)
 }
 
 async fn delete_measurement(controller: &Controller, database: DatabaseId) -> Result<()> {

@@ -2,10 +2,12 @@
 
 use std::time::Duration;
 
-use branchline_metadata::records::{BranchRecord, DatabaseRecord, GatewayTokenRecord, TokenGrantRecord};
-use branchline_metadata::{Transaction, define_record};
-use branchline_rpc::calls::agent::{BRANCH_OWNER_ROLE, CreateOwnerRole, RevokeStaleLogin};
-use branchline_types::{Error, Result, Secret};
+use branchline_metadata::records::{
+    BranchRecord, DatabaseRecord, GatewayTokenRecord, StorageLimit, TokenGrantRecord, TokenLogins,
+};
+use branchline_metadata::{Transaction, Versioned, define_record};
+use branchline_rpc::calls::agent::{BRANCH_OWNER_ROLE, CreateOwnerRole, RevokeStaleLogin, SetRoleLogin};
+use branchline_types::{BranchId, Error, Result, Secret};
 use futures::StreamExt;
 use serde::{Deserialize, Serialize};
 
@@ -20,12 +22,17 @@ use crate::{computes, names};
 const CREATE_ROLE_TIMEOUT: Duration = Duration::from_secs(30);
 const REVOCATION_TIMEOUT: Duration = Duration::from_secs(10);
 const MAX_CONCURRENT_REVOCATIONS: usize = 64;
+/// Bounds the size of a branch's record.
+const MAX_ROLE_LOGINS: usize = 100;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct TokenRecord {
     pub token: Token,
     /// BLAKE3 of the whole token, in hexadecimal.
     hash: String,
+    /// The branch that the last rewrite of this record has added.
+    #[serde(default)]
+    pub last_branch: Option<BranchId>,
 }
 define_record!(TokenRecord, "tokens", String, |record| record.token.name.clone());
 
@@ -110,21 +117,30 @@ fn derive_secret(controller: &Controller, purpose: &str, seed: &str) -> String {
     blake3::keyed_hash(&key, seed.as_bytes()).to_hex().to_string()
 }
 
-fn derive_grant_id(token: &Token) -> u64 {
+pub fn derive_grant_id(token: &Token) -> u64 {
     let hash = blake3::hash(format!("{} {}", token.name, token.created_at.0).as_bytes());
     u64::from_le_bytes(*hash.as_bytes().first_chunk().expect("a hash has 32 bytes"))
 }
 
 pub async fn create_token(controller: &Controller, request: &RequestId, options: &CreateToken) -> Result<NewToken> {
-    let CreateToken { name, scope, databases, lifetime_seconds, max_branch_count, max_branch_ttl_seconds, template } =
-        options;
+    let CreateToken {
+        name,
+        scope,
+        databases,
+        lifetime_seconds,
+        max_branch_count,
+        max_branch_ttl_seconds,
+        max_storage_bytes,
+        template,
+    } = options;
     names::validate_name("token", name)?;
     databases.iter().try_for_each(|database| names::validate_name("database", database))?;
     if *scope == TokenScope::Admin && !databases.is_empty() {
         return Err(Error::invalid_input("an admin token cannot be limited to databases"));
     }
     let owns_branches = matches!(scope, TokenScope::Branches | TokenScope::Restore);
-    if !owns_branches && (max_branch_count.is_some() || max_branch_ttl_seconds.is_some()) {
+    if !owns_branches && (max_branch_count.is_some() || max_branch_ttl_seconds.is_some() || max_storage_bytes.is_some())
+    {
         return Err(Error::invalid_input("only the scopes branches and restore can have limits on branches"));
     }
     if [lifetime_seconds, max_branch_ttl_seconds]
@@ -144,6 +160,9 @@ pub async fn create_token(controller: &Controller, request: &RequestId, options:
         };
         find_template(controller, &*names::find_database(controller, database).await?, template).await?;
     }
+    if *max_storage_bytes == Some(0) {
+        return Err(Error::invalid_input("max_storage_bytes must be at least 1"));
+    }
     let format_token = |seed: &str| format!("{name}:{}", derive_secret(controller, "branchline API token v1", seed));
     let build_transaction = || async {
         if controller.metadata.get_record::<TokenRecord>(name).await?.is_some() {
@@ -161,9 +180,13 @@ pub async fn create_token(controller: &Controller, request: &RequestId, options:
             max_branch_count: *max_branch_count,
             template: template.clone(),
             max_branch_ttl_seconds: *max_branch_ttl_seconds,
+            max_storage_bytes: *max_storage_bytes,
         };
-        let grant = TokenGrantRecord { id: derive_grant_id(&token), expires_at };
-        let record = TokenRecord { token, hash: blake3::hash(format_token(&seed).as_bytes()).to_string() };
+        let storage_limit =
+            max_storage_bytes.map(|max_bytes| StorageLimit { token_name: name.clone(), max_bytes, is_exceeded: false });
+        let grant = TokenGrantRecord { id: derive_grant_id(&token), expires_at, storage_limit };
+        let record =
+            TokenRecord { token, hash: blake3::hash(format_token(&seed).as_bytes()).to_string(), last_branch: None };
         let mut transaction =
             Transaction::new().require_absent::<TokenRecord>(name).put_record(&record).put_record(&grant);
         if *scope == TokenScope::Gateway {
@@ -228,20 +251,62 @@ pub async fn find_token(controller: &Controller, bearer: &str) -> Result<Option<
     }
 }
 
-/// Starts the branch's server, and returns the name and the password of a role that exists only on this branch. The
-/// superuser's password would also work on `main`.
-pub async fn issue_owner_login(
+/// Starts the branch's server, and returns a password of `role` that works only on this branch. The superuser's password
+/// would also work on `main`.
+pub async fn issue_login(
     controller: &Controller,
     token: &Token,
-    branch: &BranchRecord,
-) -> Result<(&'static str, Secret)> {
-    let grant_id = derive_grant_id(token);
-    let seed = format!("{} {grant_id}", branch.id);
-    let password = Secret::new(derive_secret(controller, "branchline branch owner v1", &seed));
+    mut record: Versioned<BranchRecord>,
+    role: &str,
+) -> Result<Secret> {
+    let (branch, grant_id) = (record.id, derive_grant_id(token));
+    let seed = format!("{} {grant_id}", record.get_original_id());
+    let owner_password = derive_secret(controller, "branchline branch owner v1", &seed);
+    let role_password = derive_secret(controller, "branchline branch role v1", &format!("{seed} {role}"));
     let password_id = derive_secret(controller, "branchline branch owner password ID v1", &seed);
-    computes::assign_compute(controller, branch.id, Priority::TestBranch).await?;
-    let node = computes::wait_for_compute(controller, branch.id).await?.node;
-    let call = CreateOwnerRole { branch: branch.id, grant_id, password: password.clone(), password_id };
-    controller.call_node(&node, &call, CREATE_ROLE_TIMEOUT).await?;
-    Ok((BRANCH_OWNER_ROLE, password))
+    let build_verifier = |password: &str| Secret::new(postgres_protocol::password::scram_sha_256(password.as_bytes()));
+    // A verifier is recorded before a server gets it, so that concurrent requests agree on its salt.
+    loop {
+        let logins = match record.token_logins.clone().filter(|logins| logins.password_id == password_id) {
+            None => TokenLogins {
+                grant_id,
+                password_id: password_id.clone(),
+                owner_verifier: build_verifier(&owner_password),
+                role_verifiers: Default::default(),
+            },
+            Some(mut logins) => {
+                computes::assign_compute(controller, branch, Priority::TestBranch).await?;
+                let node = computes::wait_for_compute(controller, branch).await?.node;
+                let verifier = logins.owner_verifier.clone();
+                let call = CreateOwnerRole { branch, grant_id, password_id: password_id.clone(), verifier };
+                controller.call_node(&node, &call, CREATE_ROLE_TIMEOUT).await?;
+                if role == BRANCH_OWNER_ROLE {
+                    return Ok(Secret::new(owner_password));
+                }
+                let call = SetRoleLogin {
+                    branch,
+                    grant_id,
+                    role: role.into(),
+                    verifier: logins.role_verifiers.get(role).cloned(),
+                };
+                controller.call_node(&node, &call, CREATE_ROLE_TIMEOUT).await?;
+                if call.verifier.is_some() {
+                    return Ok(Secret::new(role_password));
+                }
+                if logins.role_verifiers.len() >= MAX_ROLE_LOGINS {
+                    return Err(Error::refused(format!(
+                        "a branch can have logins for at most {MAX_ROLE_LOGINS} roles"
+                    )));
+                }
+                logins.role_verifiers.insert(call.role, build_verifier(&role_password));
+                logins
+            }
+        };
+        record.value.token_logins = Some(logins);
+        controller
+            .metadata
+            .commit_transaction(Transaction::new().require_unchanged(&record).put_record(&record.value))
+            .await?;
+        record = names::get_live_branch(controller, branch).await?;
+    }
 }

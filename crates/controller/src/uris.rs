@@ -11,6 +11,8 @@ use crate::api::{Uri, UriFormat, UriQuery};
 use crate::controller::Controller;
 
 const DEFAULT_DATABASE: &str = "postgres";
+/// PostgreSQL truncates a name to 63 bytes, so a slightly longer one is valid.
+const MAX_NAME_BYTES: usize = 255;
 const URI_ESCAPED: &AsciiSet = &NON_ALPHANUMERIC.remove(b'-').remove(b'.').remove(b'_');
 
 /// A role and its password.
@@ -114,6 +116,17 @@ impl ConnectionParameters<'_> {
     }
 }
 
+pub fn validate_names(options: &UriQuery) -> Result<()> {
+    for (parameter, value) in [("database", &options.database), ("role", &options.role)] {
+        if let Some(name) =
+            value.as_ref().filter(|name| name.is_empty() || name.contains('\0') || name.len() > MAX_NAME_BYTES)
+        {
+            return Err(Error::invalid_input(format!("{parameter}={name:?} is not a PostgreSQL name")));
+        }
+    }
+    Ok(())
+}
+
 /// Lists every gateway that is not draining, so that the driver fails over between them.
 pub fn build_gateway_uri(
     controller: &Controller,
@@ -121,11 +134,7 @@ pub fn build_gateway_uri(
     route: &RouteName,
     options: &UriQuery,
 ) -> Result<Uri> {
-    for (parameter, value) in [("database", &options.database), ("role", &options.role)] {
-        if let Some(name) = value.as_ref().filter(|name| name.is_empty() || name.contains('\0')) {
-            return Err(Error::invalid_input(format!("{parameter}={name:?} is not a PostgreSQL name")));
-        }
-    }
+    validate_names(options)?;
     let mut gateways = controller.nodes.list_records(&());
     gateways.retain(|node| node.role == NodeRole::Gateway && !node.is_draining);
     let Some(preferred_gateway) = gateways.iter().min_by_key(|gateway| !gateway.is_reachable) else {

@@ -11,7 +11,7 @@ use branchline_types::{BranchId, Error, ErrorKind, Result, ResultExt};
 use crate::computes::RunningCompute;
 use crate::controller::{Controller, retry_until_timeout};
 use crate::placement::{self, Candidates};
-use crate::storage_size::get_storage_size;
+use crate::storage_size::{MAX_INLINE_OBJECTS, StorageSize, get_storage_size};
 use crate::uris::format_direct_uri;
 use crate::{api, names, targets};
 
@@ -58,12 +58,13 @@ pub async fn build_database(controller: &Controller, database: &DatabaseRecord) 
             result => result,
         }
     };
-    let (logical_bytes, (storage_bytes, storage_measured_at)) = tokio::try_join!(
-        retry_until_timeout(SIZE_TIMEOUT, get_logical_size),
-        get_storage_size(controller, database.id)
-    )
-    // Most callers have just changed the database.
-    .map_err(|error| error.report_change("the request succeeded"))?;
+    let (logical_bytes, StorageSize { byte_count: storage_bytes, measured_at: storage_measured_at, .. }) =
+        tokio::try_join!(
+            retry_until_timeout(SIZE_TIMEOUT, get_logical_size),
+            get_storage_size(controller, database.id, MAX_INLINE_OBJECTS)
+        )
+        // Most callers have just changed the database.
+        .map_err(|error| error.report_change("the request succeeded"))?;
     // The oldest restorable time is computed last, so that it is as fresh as possible.
     let summary = build_database_summaries(controller, &[database], &database.id).await?.remove(0);
     let readiness = crate::standbys::estimate_readiness(controller, branch);
@@ -106,7 +107,10 @@ pub async fn list_branches(
     let listed_names: HashMap<_, _> =
         branches.iter().map(|branch| (branch.id, branch.get_display_name().to_owned())).collect();
     let mut views = Vec::new();
-    for branch in branches.iter().filter(|branch| branch.deleted_at.is_none() && !branch.is_internal()) {
+    for branch in branches
+        .iter()
+        .filter(|branch| branch.deleted_at.is_none() && !branch.is_internal() && !branch.is_schema_copy())
+    {
         // A purged parent contributed no WAL, so the nearest ancestor is the true parent.
         let mut parent = None;
         for id in branch.parent.into_iter().chain(branch.ancestry.first().map(|fork| fork.branch)) {
@@ -168,10 +172,15 @@ pub async fn list_branches(
 }
 
 pub async fn build_branch(controller: &Controller, database: &DatabaseRecord, branch: BranchId) -> Result<api::Branch> {
-    list_branches(controller, database, &branch)
-        .await?
-        .pop()
-        .ok_or_else(|| Error::not_found("the branch was deleted meanwhile"))
+    let mut id = branch;
+    loop {
+        if let Some(view) = list_branches(controller, database, &id).await?.pop() {
+            return Ok(view);
+        }
+        let successor =
+            names::find_live_successor(controller, database, id).await.ok().filter(|successor| successor.id != id);
+        id = successor.ok_or_else(|| Error::not_found("the branch was deleted meanwhile"))?.id;
+    }
 }
 
 pub async fn build_endpoint(controller: &Controller, endpoint: &EndpointRecord) -> Result<api::Endpoint> {

@@ -13,7 +13,7 @@ use branchline_metadata::{BackupProgress, Change, Metadata, Record, TableCache};
 use branchline_node::{NodeContext, probe_path};
 use branchline_rpc::calls::ProbeNode;
 use branchline_rpc::calls::controller::EnsureCompute;
-use branchline_rpc::calls::gateway::{HostPath, ServerAddress};
+use branchline_rpc::calls::gateway::{HostPath, ServerAddress, SyncBranchName};
 use branchline_rpc::{Call, RpcClient};
 use branchline_types::{BranchId, DatabaseId, Error, NodeName, Result, ResultExt, Secret};
 use futures::stream::{self, FuturesUnordered};
@@ -177,6 +177,17 @@ impl Cluster {
                 Route::Endpoint(self.find_record(&self.endpoints, (database, endpoint.clone()), name).await?.get_key())
             }
         })
+    }
+
+    pub async fn sync_branch_name(&self, SyncBranchName { name, previous_branch }: SyncBranchName) -> Result<()> {
+        let key = (previous_branch.get_database(), name);
+        let change = (self.branch_names)
+            .wait_until(|cache| cache.get_record(&key).is_none_or(|record| record.id != previous_branch).then_some(()));
+        timeout(LOOKUP_TIMEOUT, change).await.map_err(|_| Error::unavailable("the branch's new record is not cached"))
+    }
+
+    pub fn is_token_branch(&self, database: DatabaseId, name: &str) -> bool {
+        self.branch_names.get_record(&(database, name.to_owned())).is_some_and(|record| record.has_owner)
     }
 
     /// Returns once the metadata backup has the database and the branch of a resolved `name`, if it accepts writes. An

@@ -76,6 +76,12 @@ pub fn build_router(gateway: Arc<Gateway>) -> RpcRouter<Arc<Gateway>> {
         .add_handler(|gateway, call| forward_call(gateway, call, Gateway::prepare_route))
         .add_handler(|gateway, call| forward_call(gateway, call, Gateway::sync_route))
         .add_handler(Gateway::sync_drain)
+        .add_handler(|gateway, call| async move {
+            if let Some(cluster) = gateway.upstream.find_cluster() {
+                cluster.sync_branch_name(call).await?;
+            }
+            Ok(())
+        })
         .add_handler(Gateway::list_draining_connections)
         .add_handler(|gateway, call| forward_call(gateway, call, Gateway::prepare_swap))
         .add_handler(|gateway, call| forward_call(gateway, call, Gateway::pace_preparations))

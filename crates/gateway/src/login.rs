@@ -110,6 +110,22 @@ impl Gateway {
         }
     }
 
+    fn build_password_hint(&self, route: &Route, name: &RouteName) -> String {
+        // A local gateway does not know a branch's owner.
+        if let RouteName::Branch { database, branch } = name
+            && self.upstream.find_cluster().is_none_or(|cluster| cluster.is_token_branch(route.get_database(), branch))
+        {
+            return format!(
+                "A token's branch has none of production's passwords. With that token, \
+                 `branchline uri {database}/{branch} --role NAME` prints a login."
+            );
+        }
+        format!(
+            "If the password that `branchline uri` now prints fails, run `branchline database rotate-password {}`.",
+            name.get_database()
+        )
+    }
+
     async fn run_session(
         self: &Arc<Self>,
         relay: &mut Relay,
@@ -146,10 +162,7 @@ impl Gateway {
             tracing::info!(client = %client_address, role, route = %route_name, "authentication failed");
             let message = format!("password authentication failed for user {role:?}");
             // Every role gets the hint, so it does not tell which one is the superuser.
-            let hint = format!(
-                "If the password that `branchline uri` now prints fails, run `branchline database rotate-password {}`.",
-                route_name.get_database()
-            );
+            let hint = self.build_password_hint(&route, &route_name);
             return Err(SqlError::create_fatal(sqlstate::INVALID_PASSWORD, message).add_hint(&hint));
         };
 

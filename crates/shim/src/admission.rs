@@ -128,6 +128,9 @@ pub fn explain_read_only() -> Option<&'static str> {
     if release::is_released_snapshot_reader() {
         return Some(REPLACEMENT_MESSAGE);
     }
+    if crate::token_confinement::exceeds_storage_limit() {
+        return Some("the branch's token has exceeded its storage limit; see `branchline usage --by branch`");
+    }
     IS_WRITE_FENCED.load(Relaxed).then_some("the branch is read-only, because the endpoint \"writes\" has left it")
 }
 

@@ -29,6 +29,14 @@ pub fn is_token_branch() -> bool {
     OWNER_ROLE_NAME.get().is_some()
 }
 
+/// The agent must still revoke logins, and autovacuum must still prevent a wraparound.
+pub fn exceeds_storage_limit() -> bool {
+    is_token_branch()
+        && crate::server::get_server().get_routing().is_ok_and(|routing| routing.exceeds_storage_limit())
+        && read_global!(MyBackendType) != sys::B_AUTOVAC_WORKER
+        && !crate::agent_slots::is_agent_session()
+}
+
 /// Returns the token's role if the process has a superuser's identity outside a superuser's session.
 fn find_replacement() -> Option<sys::Oid> {
     let owner_name = OWNER_ROLE_NAME.get()?;

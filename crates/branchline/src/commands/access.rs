@@ -7,7 +7,7 @@ use reqwest::Method;
 use super::Session;
 use super::branch::parse_qualified_branch;
 use crate::output::{format_list, format_optional, format_table};
-use crate::values::{BranchName, parse_name, parse_seconds, parse_time};
+use crate::values::{BranchName, format_size, parse_name, parse_seconds, parse_size, parse_time};
 
 #[derive(clap::Subcommand)]
 pub enum TokenCommand {
@@ -33,6 +33,9 @@ pub enum TokenCommand {
         /// The longest and the default --ttl of its branches
         #[arg(long, value_name = "DURATION", value_parser = parse_seconds)]
         max_ttl: Option<u64>,
+        /// Above this storage, it cannot add a branch, and its branches refuse writes
+        #[arg(long, value_name = "SIZE", value_parser = parse_size)]
+        max_storage: Option<u64>,
     },
     /// List the tokens
     List,
@@ -47,7 +50,7 @@ impl TokenCommand {
     pub async fn run_command(self, session: &Session) -> Result<()> {
         let client = session.location.create_api_client()?;
         match self {
-            Self::Create { name, scope, mut databases, from, expires_in, max_branches, max_ttl } => {
+            Self::Create { name, scope, mut databases, from, expires_in, max_branches, max_storage, max_ttl } => {
                 databases
                     .extend(from.as_ref().map(|from| from.database.clone()).filter(|name| !databases.contains(name)));
                 let options = CreateToken {
@@ -58,13 +61,15 @@ impl TokenCommand {
                     lifetime_seconds: expires_in,
                     max_branch_count: max_branches,
                     max_branch_ttl_seconds: max_ttl,
+                    max_storage_bytes: max_storage,
                 };
                 let created: NewToken = client.send_body(Method::POST, &["tokens"], &options).await?;
                 session.output.print_result(&created, |created| created.token.expose_value().to_owned())
             }
             Self::List => {
                 let tokens: Vec<Token> = client.get_resource(&["tokens"]).await?;
-                let header = ["NAME", "SCOPE", "DATABASES", "CREATED", "EXPIRES", "MAX BRANCHES", "MAX TTL"];
+                let header =
+                    ["NAME", "SCOPE", "DATABASES", "CREATED", "EXPIRES", "MAX BRANCHES", "MAX TTL", "MAX STORAGE"];
                 session.output.print_result(&tokens, |tokens| format_table(header, tokens.iter().map(format_token)))
             }
             Self::Delete { name } => {
@@ -75,7 +80,7 @@ impl TokenCommand {
     }
 }
 
-fn format_token(token: &Token) -> [String; 7] {
+fn format_token(token: &Token) -> [String; 8] {
     let databases = match (&token.template, &token.databases[..]) {
         (_, []) => "all".to_owned(),
         (None, databases) => format_list(databases),
@@ -89,6 +94,7 @@ fn format_token(token: &Token) -> [String; 7] {
         format_optional(token.expires_at),
         format_optional(token.max_branch_count),
         format_optional(token.max_branch_ttl_seconds.map(|seconds| format!("{seconds}s"))),
+        format_optional(token.max_storage_bytes.map(format_size)),
     ]
 }
 

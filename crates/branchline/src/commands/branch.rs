@@ -2,13 +2,13 @@
 
 use std::collections::{HashMap, HashSet};
 
-use branchline_controller::api::{Branch, CreateBranch, Deleted, Target, UpdateBranch};
+use branchline_controller::api::{Branch, CreateBranch, Deleted, Target, UndeleteQuery, UpdateBranch};
 use branchline_types::{Error, Lsn, Result, Timestamp, parse_size};
 use reqwest::Method;
 
 use super::Session;
 use crate::output::{format_fields, format_list, format_optional, format_table, show_spinner};
-use crate::values::{BranchName, parse_branch_of, parse_name, parse_seconds, parse_time};
+use crate::values::{BranchName, parse_branch_of, parse_name, parse_seconds, parse_time, strip_database};
 
 #[derive(clap::Subcommand)]
 pub enum BranchCommand {
@@ -30,7 +30,14 @@ pub enum BranchCommand {
         /// Let it connect to other servers, such as those of its parent's foreign tables
         #[arg(long)]
         allow_outbound: bool,
+        /// If a test branch has this name, delete it in the same step; its URIs stay valid
+        #[arg(long)]
+        replace: bool,
     },
+    /// Discard a test branch's changes, and give it the latest data of its parent; its URIs stay valid
+    Reset { branch: BranchName },
+    /// Show how a branch's schema differs from that of its parent or of another branch
+    Diff(super::schema_diff::SchemaDiffArguments),
     /// List a database's branches as a tree
     List {
         #[arg(value_parser = parse_name)]
@@ -39,11 +46,18 @@ pub enum BranchCommand {
     /// Show a branch and its server
     Show { branch: BranchName },
     /// Change a branch, also while its server runs
+    #[command(group = clap::ArgGroup::new("change").required(true).multiple(true).args(["scheduled_jobs", "ttl", "no_ttl"]))]
     Update {
         branch: BranchName,
         /// Resume or pause the background workers of extensions such as pg_cron; a new branch starts with them paused
         #[arg(long, value_name = "on|off")]
-        scheduled_jobs: Switch,
+        scheduled_jobs: Option<Switch>,
+        /// Delete the branch this long from now
+        #[arg(long, value_name = "DURATION", value_parser = parse_seconds)]
+        ttl: Option<u64>,
+        /// Keep the branch until it is deleted
+        #[arg(long, conflicts_with = "ttl")]
+        no_ttl: bool,
     },
     /// Delete a branch; its descendants stay whole
     Delete { branch: BranchName },
@@ -51,6 +65,9 @@ pub enum BranchCommand {
     Undelete {
         #[arg(value_name = "DATABASE/NAME", value_parser = parse_qualified_branch)]
         branch: BranchName,
+        /// Give it another name; after a reset or --replace, that brings back the earlier data
+        #[arg(long = "as", value_name = "NAME")]
+        new_name: Option<String>,
     },
     /// Refuse deletion and expiry of a branch
     Protect { branch: BranchName },
@@ -115,7 +132,7 @@ impl BranchCommand {
             output.print_result(&client.run_action(&branch.build_path(&[action])).await?, format_branch)
         };
         match self {
-            Self::Create { name, from, target, ttl, cache_size, allow_outbound } => {
+            Self::Create { name, from, target, ttl, cache_size, allow_outbound, replace } => {
                 let parent = parse_branch_of(&name.database, from.as_ref().unwrap_or(&name.database))?;
                 let parent = BranchName { database: name.database.clone(), branch: parent };
                 let target = target.get_target(&parent);
@@ -127,6 +144,7 @@ impl BranchCommand {
                     ttl_seconds: ttl,
                     cache_bytes: cache_size,
                     allow_outbound,
+                    replace,
                 };
                 let path = ["databases", &name.database, "branches"];
                 let branch =
@@ -147,8 +165,11 @@ impl BranchCommand {
             Self::Show { branch } => {
                 output.print_result(&client.get_resource(&branch.build_path(&[])).await?, format_branch)
             }
-            Self::Update { branch, scheduled_jobs } => {
-                let request = UpdateBranch { scheduled_jobs_paused: scheduled_jobs == Switch::Off };
+            Self::Reset { branch } => apply_action(branch, "reset").await,
+            Self::Diff(arguments) => arguments.run_command(&client, output).await,
+            Self::Update { branch, scheduled_jobs, ttl, no_ttl } => {
+                let scheduled_jobs_paused = scheduled_jobs.map(|switch| switch == Switch::Off);
+                let request = UpdateBranch { scheduled_jobs_paused, ttl_seconds: ttl, remove_ttl: no_ttl };
                 output.print_result(
                     &client.send_body(Method::PATCH, &branch.build_path(&[]), &request).await?,
                     format_branch,
@@ -160,7 +181,16 @@ impl BranchCommand {
                     format!("Deleted {branch}. Undo it with `branchline branch undelete {branch}`.")
                 })
             }
-            Self::Undelete { branch } => apply_action(branch, "undelete").await,
+            Self::Undelete { branch, new_name } => {
+                let query = UndeleteQuery {
+                    new_name: new_name.map(|name| strip_database(&branch.database, &name)).transpose()?,
+                };
+                let path = branch.build_path(&["undelete"]);
+                output.print_result(
+                    &client.send_request(Method::POST, &path, |request| request.query(&query)).await?,
+                    format_branch,
+                )
+            }
             Self::Protect { branch } => apply_action(branch, "protect").await,
             Self::Unprotect { branch } => apply_action(branch, "unprotect").await,
             Self::Recover(arguments) => arguments.run_command(&client, output).await,

@@ -20,9 +20,11 @@ mod node;
 mod recover;
 mod restore;
 mod revert;
+mod schema_diff;
 mod server;
 mod swap;
 mod table;
+mod usage;
 mod verify;
 
 use branchline_types::{Error, Result};
@@ -92,6 +94,8 @@ pub enum Command {
     Server(server::ServerCommand),
     /// List the restarts, failovers, swaps, endpoint moves, restores and recoveries, with their causes
     Events(events::EventsArguments),
+    /// Show the storage of each database, branch or token
+    Usage(usage::UsageArguments),
     /// Flush, compact and delete all that retention allows
     Gc {
         #[arg(value_parser = parse_name)]
@@ -154,6 +158,7 @@ impl Command {
             Self::Swap(arguments) => arguments.run_command(session).await,
             Self::Server(command) => command.run_command(session).await,
             Self::Events(arguments) => arguments.run_command(session).await,
+            Self::Usage(arguments) => arguments.run_command(session).await,
             Self::Gc { database } => database::collect_garbage(session, &database).await,
             Self::Verify(arguments) => arguments.run_command(session).await,
             Self::Deployment(command) => command.run_command(session).await,

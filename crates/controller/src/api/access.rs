@@ -43,6 +43,8 @@ pub struct CreateToken {
     pub max_branch_count: Option<u32>,
     /// The longest and the default TTL of the branches that the token creates.
     pub max_branch_ttl_seconds: Option<u64>,
+    /// Above this storage, the token cannot add a branch, and its branches refuse writes.
+    pub max_storage_bytes: Option<u64>,
 }
 
 /// `GET /v1/tokens` returns an array of these.
@@ -58,6 +60,7 @@ pub struct Token {
     pub expires_at: Option<Timestamp>,
     pub max_branch_count: Option<u32>,
     pub max_branch_ttl_seconds: Option<u64>,
+    pub max_storage_bytes: Option<u64>,
 }
 
 #[derive(Debug, Serialize, Deserialize, ToSchema)]

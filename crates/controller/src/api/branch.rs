@@ -4,7 +4,7 @@ use std::path::PathBuf;
 
 use branchline_types::{Lsn, Timestamp};
 use serde::{Deserialize, Serialize};
-use utoipa::ToSchema;
+use utoipa::{IntoParams, ToSchema};
 
 /// A point in a branch's history.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, ToSchema)]
@@ -52,13 +52,30 @@ pub struct CreateBranch {
     /// Lets its server open outbound connections while no endpoint points to it. It requires an admin token.
     #[serde(default)]
     pub allow_outbound: bool,
+    /// Deletes an existing test branch of that name in the same transaction. Its owner's URIs stay valid.
+    #[serde(default)]
+    pub replace: bool,
 }
 
 /// `PATCH /v1/databases/{database}/branches/{branch}` returns the [`Branch`] once its server has applied the change.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct UpdateBranch {
-    pub scheduled_jobs_paused: bool,
+    pub scheduled_jobs_paused: Option<bool>,
+    /// The branch expires this long after the request.
+    pub ttl_seconds: Option<u64>,
+    /// The branch no longer expires.
+    #[serde(default)]
+    pub remove_ttl: bool,
+}
+
+/// The query of `POST /v1/databases/{database}/branches/{branch}/undelete`.
+#[derive(Clone, Debug, Serialize, Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct UndeleteQuery {
+    /// Defaults to the branch's previous name.
+    pub new_name: Option<String>,
 }
 
 /// `POST /v1/databases/{database}/branches/{branch}/restore` returns the new [`Branch`] once it serves the endpoints.

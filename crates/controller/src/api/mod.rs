@@ -13,7 +13,9 @@ mod fleet;
 mod history;
 mod import;
 mod reversal;
+mod schema_diff;
 mod server_logs;
+mod usage;
 mod verification;
 
 pub use access::*;
@@ -27,8 +29,10 @@ pub use fleet::*;
 pub use history::*;
 pub use import::*;
 pub use reversal::*;
+pub use schema_diff::*;
 use serde::{Deserialize, Serialize};
 pub use server_logs::*;
+pub use usage::*;
 use utoipa::ToSchema;
 pub use verification::*;
 

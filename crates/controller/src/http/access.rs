@@ -25,6 +25,7 @@ use crate::{audit, tokens};
 const ROUTE_SCOPES: &[(Method, &str, TokenScope)] = &[
     (Method::GET, "/v1/nodes", TokenScope::Read),
     (Method::GET, "/v1/databases", TokenScope::Read),
+    (Method::GET, "/v1/usage", TokenScope::Read),
     (Method::GET, "/v1/servers", TokenScope::Read),
     (Method::GET, "/v1/databases/{database}", TokenScope::Read),
     (Method::GET, "/v1/databases/{database}/endpoints", TokenScope::Read),
@@ -35,6 +36,9 @@ const ROUTE_SCOPES: &[(Method, &str, TokenScope)] = &[
     (Method::GET, "/v1/databases/{database}/branches/{branch}/uri", TokenScope::Branches),
     (Method::PATCH, "/v1/databases/{database}/branches/{branch}", TokenScope::Branches),
     (Method::DELETE, "/v1/databases/{database}/branches/{branch}", TokenScope::Branches),
+    (Method::POST, "/v1/databases/{database}/branches/{branch}/reset", TokenScope::Branches),
+    (Method::POST, "/v1/databases/{database}/branches/{branch}/undelete", TokenScope::Branches),
+    (Method::POST, "/v1/databases/{database}/branches/{branch}/schema-diff", TokenScope::Branches),
     (Method::GET, "/v1/databases/{database}/branches/{branch}/logs", TokenScope::Branches),
     (Method::GET, "/v1/databases/{database}/endpoints/{endpoint}/uri", TokenScope::Restore),
     (Method::POST, "/v1/databases/{database}/branches/{branch}/protect", TokenScope::Restore),

@@ -5,6 +5,8 @@ use std::sync::Arc;
 use axum::extract::{Path, State};
 use axum::{Extension, Json};
 use branchline_gateway::RouteName;
+use branchline_rpc::calls::agent::BRANCH_OWNER_ROLE;
+use branchline_types::Error;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
@@ -16,13 +18,15 @@ use crate::operation_records::Operation;
 use crate::operations::run_operation;
 use crate::request::RequestId;
 use crate::tokens::{self, Caller};
-use crate::{branches, needed_recoveries, restore, scheduled_jobs, swap, uris, views};
+use crate::{branches, needed_recoveries, restore, scheduled_jobs, schema_diff, swap, test_branches, uris, views};
 
 pub fn build_routes() -> OpenApiRouter<Arc<Controller>> {
     OpenApiRouter::new()
         .routes(routes!(list_branches, create_branch))
         .routes(routes!(show_branch, update_branch, delete_branch))
         .routes(routes!(undelete_branch))
+        .routes(routes!(reset_branch))
+        .routes(routes!(diff_schemas))
         .routes(routes!(protect_branch))
         .routes(routes!(unprotect_branch))
         .routes(routes!(restore_branch))
@@ -61,8 +65,7 @@ async fn create_branch(
     Body(options): Body<CreateBranch>,
 ) -> ApiResult<Branch> {
     let database = find_database(&controller, &database).await?;
-    let build_transaction = || branches::build_limited_creation(&controller, &caller, &database, &options);
-    let branch = request.commit_once(&controller, "create", build_transaction).await?;
+    let branch = test_branches::create_branch(&controller, &request, &caller, &database, &options).await?;
     let rollback = restore::roll_back_excluded_transaction(&controller, branch, options.target);
     rollback.await.map_err(|error| error.report_change(format!("created branch {}", options.name)))?;
     Ok(Json(redact_branch(&caller, views::build_branch(&controller, &database, branch).await?)))
@@ -93,9 +96,22 @@ async fn update_branch(
     Body(options): Body<UpdateBranch>,
 ) -> ApiResult<Branch> {
     let database = find_database(&controller, &database).await?;
-    let is_enabled = !options.scheduled_jobs_paused;
+    let mut updated = None;
+    if options.remove_ttl && options.ttl_seconds.is_some() {
+        return Err(Error::invalid_input("ttl_seconds and remove_ttl exclude each other").into());
+    }
+    if options.remove_ttl || options.ttl_seconds.is_some() {
+        updated = Some(
+            test_branches::set_ttl(&controller, &request, &caller, &database, &branch, options.ttl_seconds).await?,
+        );
+    }
+    if let Some(is_paused) = options.scheduled_jobs_paused {
+        updated = Some(
+            scheduled_jobs::set_scheduled_jobs(&controller, &request, &caller, &database, &branch, !is_paused).await?,
+        );
+    }
     let branch =
-        scheduled_jobs::set_scheduled_jobs(&controller, &request, &caller, &database, &branch, is_enabled).await?;
+        updated.ok_or_else(|| Error::invalid_input("expected scheduled_jobs_paused, ttl_seconds or remove_ttl"))?;
     Ok(Json(redact_branch(&caller, views::build_branch(&controller, &database, branch).await?)))
 }
 
@@ -110,15 +126,45 @@ async fn delete_branch(
     Ok(Json(Deleted { name: branch }))
 }
 
-#[utoipa::path(post, path = "/v1/databases/{database}/branches/{branch}/undelete", responses((status = OK, body = Branch)))]
+#[utoipa::path(post, path = "/v1/databases/{database}/branches/{branch}/undelete", params(UndeleteQuery), responses((status = OK, body = Branch)))]
 async fn undelete_branch(
+    Extension(caller): Extension<Caller>,
+    State(controller): Shared,
+    request: RequestId,
+    Path((database, branch)): Path<(String, String)>,
+    QueryString(query): QueryString<UndeleteQuery>,
+) -> ApiResult<Branch> {
+    let database = find_database(&controller, &database).await?;
+    let new_name = query.new_name.as_ref().unwrap_or(&branch);
+    let branch = test_branches::undelete_branch(&controller, &request, &caller, &database, &branch, new_name).await?;
+    Ok(Json(redact_branch(&caller, views::build_branch(&controller, &database, branch).await?)))
+}
+
+/// Gives a test branch the data of its parent's latest commit. Its URIs stay valid, and its connections end.
+#[utoipa::path(post, path = "/v1/databases/{database}/branches/{branch}/reset", responses((status = OK, body = Branch)))]
+async fn reset_branch(
+    Extension(caller): Extension<Caller>,
     State(controller): Shared,
     request: RequestId,
     Path((database, branch)): Path<(String, String)>,
 ) -> ApiResult<Branch> {
     let database = find_database(&controller, &database).await?;
-    let branch = branches::undelete_branch(&controller, &request, &database, &branch).await?;
-    Ok(Json(views::build_branch(&controller, &database, branch).await?))
+    let branch = test_branches::reset_branch(&controller, &request, &caller, &database, &branch).await?;
+    Ok(Json(redact_branch(&caller, views::build_branch(&controller, &database, branch).await?)))
+}
+
+#[utoipa::path(
+    post, path = "/v1/databases/{database}/branches/{branch}/schema-diff",
+    request_body = DiffSchemas, responses((status = OK, body = SchemaDiff))
+)]
+async fn diff_schemas(
+    Extension(caller): Extension<Caller>,
+    State(controller): Shared,
+    Path((database, branch)): Path<(String, String)>,
+    Body(options): Body<DiffSchemas>,
+) -> ApiResult<SchemaDiff> {
+    let database = find_database(&controller, &database).await?;
+    Ok(Json(schema_diff::diff_schemas(&controller, &caller, &database, &branch, options).await?))
 }
 
 #[utoipa::path(post, path = "/v1/databases/{database}/branches/{branch}/protect", responses((status = OK, body = Branch)))]
@@ -216,7 +262,11 @@ async fn get_branch_uri(
     let branch_record = find_branch(&controller, &record, &branch).await?;
     caller.check_owner(&branch_record)?;
     let login = match caller.get_limited_token() {
-        Some(token) => tokens::issue_owner_login(&controller, token, &branch_record).await?,
+        Some(token) => {
+            uris::validate_names(&options)?;
+            let role = options.role.as_deref().unwrap_or(BRANCH_OWNER_ROLE);
+            (role, tokens::issue_login(&controller, token, branch_record.clone(), role).await?)
+        }
         None => (record.superuser.as_str(), branch_record.get_superuser_password(&record)),
     };
     let route = RouteName::Branch { database, branch: branch_record.value.name };

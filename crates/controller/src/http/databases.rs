@@ -143,6 +143,7 @@ async fn collect_garbage(State(controller): Shared, Path(database): Path<String>
     let record = find_database(&controller, &database).await?;
     reconcile::collect_garbage(&controller, &record).await?;
     crate::storage_size::measure_storage_size(&controller, record.id).await?;
+    crate::token_limits::refresh_storage_limits(&controller).await?;
     describe_database(&controller, &database).await
 }
 

@@ -83,6 +83,7 @@ pub async fn run_reconcilers(controller: Arc<Controller>) -> Infallible {
     tokio::select! {
         never = update_gauges => never,
         never = refresh_storage_sizes(&controller, || leadership.is_leader()) => never,
+        never = crate::token_limits::enforce_storage_limits(&controller, || leadership.is_leader()) => never,
         never = repeat_as_leader(&leadership, SLOW_INTERVAL, || restored_log_reconciler.start_steps()) => never,
         never = repeat_as_leader(&leadership, SLOW_INTERVAL, || login_reconciler.start_steps()) => never,
         never = repeat_as_leader(&leadership, SLOW_INTERVAL, || timeline_reconciler.start_steps()) => never,

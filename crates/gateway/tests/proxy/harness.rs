@@ -214,8 +214,8 @@ impl Setup {
         let transaction = Transaction::new()
             .put_record(&serde_json::from_value::<DatabaseRecord>(database).unwrap())
             .put_record(&DatabaseNameRecord { name: "shop".into(), id: DATABASE })
-            .put_record(&BranchNameRecord { name: "main".into(), id: MAIN })
-            .put_record(&BranchNameRecord { name: "copy".into(), id: COPY })
+            .put_record(&BranchNameRecord { name: "main".into(), id: MAIN, has_owner: false })
+            .put_record(&BranchNameRecord { name: "copy".into(), id: COPY, has_owner: false })
             .put_record(&GatewayTokenRecord {
                 name: "web".into(),
                 hash: blake3::hash(GATEWAY_TOKEN.as_bytes()).to_string(),

@@ -51,6 +51,8 @@ async fn create_child(cluster: &Cluster, branch: BranchId, position: LogPosition
         created_at: Timestamp::now(),
         expires_at: None,
         is_protected: false,
+        token_logins: None,
+        original_id: None,
         allows_outbound: false,
         scheduled_jobs: Default::default(),
         owner: None,

@@ -7,7 +7,7 @@ use branchline_types::{
 };
 use serde::{Deserialize, Serialize};
 
-use super::DatabaseRecord;
+use super::{DatabaseRecord, TokenLogins};
 use crate::define_record;
 
 const TEST_BRANCH_CACHE_BYTES: u64 = 256 << 20;
@@ -40,6 +40,12 @@ pub struct BranchRecord {
     /// Random text that extends the superuser's password on a branch with an `owner`, who can read its verifier.
     #[serde(default)]
     pub password_suffix: Option<Secret>,
+    /// The logins that `owner` has requested. A reset keeps them, and the branch's first server sets them.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub token_logins: Option<TokenLogins>,
+    /// If this branch has replaced one of the same name, the ID of the first branch in that series.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub original_id: Option<BranchId>,
     /// The PostgreSQL installation that a swap chose for this branch or its source, or `None` for each agent's default.
     pub postgres_directory: Option<PathBuf>,
     /// The cache size of this branch's servers, if the user chose one.
@@ -83,6 +89,18 @@ pub fn get_default_cache_bytes(database: &DatabaseRecord, is_test_branch: bool) 
 impl BranchRecord {
     /// The `deleted_at` of a deleted branch that forks from WAL which a forced recovery has discarded.
     pub const LOST_HISTORY_TIME: Timestamp = Timestamp(0);
+
+    /// The name of the temporary copies that `branch diff` reads. It is no valid name, and has no `BranchNameRecord`.
+    pub const SCHEMA_COPY_NAME: &str = "(branch diff)";
+
+    pub fn is_schema_copy(&self) -> bool {
+        self.name == Self::SCHEMA_COPY_NAME
+    }
+
+    /// Returns the ID that a reset does not change.
+    pub fn get_original_id(&self) -> BranchId {
+        self.original_id.unwrap_or(self.id)
+    }
 
     pub fn has_lost_history(&self) -> bool {
         self.deleted_at == Some(Self::LOST_HISTORY_TIME)
@@ -137,6 +155,9 @@ impl BranchRecord {
 pub struct BranchNameRecord {
     pub name: String,
     pub id: BranchId,
+    /// Selects the hint of a failed login. Earlier releases did not set it.
+    #[serde(default)]
+    pub has_owner: bool,
 }
 define_record!(BranchNameRecord, "branch-names", (DatabaseId, String), |record| (
     record.id.get_database(),

@@ -1,6 +1,8 @@
 //! What compute agents and gateways know of API tokens.
 
-use branchline_types::Timestamp;
+use std::collections::BTreeMap;
+
+use branchline_types::{Secret, Timestamp};
 use serde::{Deserialize, Serialize};
 
 use crate::define_record;
@@ -12,8 +14,30 @@ pub struct TokenGrantRecord {
     pub id: u64,
     #[serde(default)]
     pub expires_at: Option<Timestamp>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub storage_limit: Option<StorageLimit>,
 }
 define_record!(TokenGrantRecord, "token-grants", String, |grant| grant.id.to_string());
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct StorageLimit {
+    pub token_name: String,
+    pub max_bytes: u64,
+    /// While it is true, the servers of the token's branches refuse writes.
+    pub is_exceeded: bool,
+}
+
+/// The passwords of one token on one of its branches.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TokenLogins {
+    /// The logins last as long as this `TokenGrantRecord`.
+    pub grant_id: u64,
+    /// Changes with the passwords, and does not reveal them.
+    pub password_id: String,
+    pub owner_verifier: Secret,
+    /// The SCRAM verifiers of the application's roles, by name.
+    pub role_verifiers: BTreeMap<String, Secret>,
+}
 
 /// Exists exactly as long as an API token with the scope `gateway`. Controllers write it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -189,6 +189,8 @@ impl Storage {
             created_at: Timestamp::now(),
             expires_at: None,
             is_protected: false,
+            token_logins: None,
+            original_id: None,
             cache_bytes: None,
             allows_outbound: false,
             scheduled_jobs: Default::default(),

@@ -296,17 +296,26 @@ define_call!(FillWalPage => ());
 
 pub const BRANCH_OWNER_ROLE: &str = "branch_owner";
 
-/// Makes [`BRANCH_OWNER_ROLE`] accept `password` on this branch. A repeated call changes nothing.
+/// Gives [`BRANCH_OWNER_ROLE`] the SCRAM `verifier` on this branch. A repeated call changes nothing.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct CreateOwnerRole {
     pub branch: BranchId,
-    /// The login lasts as long as this `TokenGrantRecord`.
     pub grant_id: u64,
-    pub password: Secret,
-    /// Changes with `password`, and does not reveal it.
+    /// Changes with the password, and does not reveal it.
     pub password_id: String,
+    pub verifier: Secret,
 }
 define_call!(CreateOwnerRole => ());
+
+/// Refuses a `role` that cannot log in, or that [`BRANCH_OWNER_ROLE`] cannot act as. Otherwise it sets `verifier`, if any.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct SetRoleLogin {
+    pub branch: BranchId,
+    pub grant_id: u64,
+    pub role: String,
+    pub verifier: Option<Secret>,
+}
+define_call!(SetRoleLogin => ());
 
 /// Ends the login and the sessions of [`BRANCH_OWNER_ROLE`] if its token was deleted.
 #[derive(Debug, Serialize, Deserialize)]

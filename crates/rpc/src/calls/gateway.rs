@@ -29,6 +29,14 @@ pub struct SyncRoute {
 }
 define_call!(SyncRoute => ());
 
+/// Returns once the gateway sends no new login for the branch `name` to `previous_branch`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SyncBranchName {
+    pub name: String,
+    pub previous_branch: BranchId,
+}
+define_call!(SyncBranchName => ());
+
 /// Opens a backend on `server` for each connection of an endpoint that is about to move. Returns once they are ready.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct PrepareRoute {

@@ -11,6 +11,7 @@ pub mod gateway;
 pub mod history;
 pub mod import;
 pub mod page_server;
+pub mod schema_diff;
 pub mod scrub;
 pub mod server_logs;
 pub mod swap_timeouts;

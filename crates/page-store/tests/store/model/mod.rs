@@ -79,6 +79,8 @@ fn build_branch_record(id: BranchId, ancestry: Vec<ForkPoint>) -> BranchRecord {
         created_at: Timestamp(0),
         expires_at: None,
         is_protected: false,
+        token_logins: None,
+        original_id: None,
         cache_bytes: None,
         allows_outbound: false,
         scheduled_jobs: Default::default(),

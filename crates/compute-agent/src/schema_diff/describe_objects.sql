@@ -1,0 +1,30 @@
+-- Adds the name, owner, privileges and comment to each object of a source query. It omits the members of extensions,
+-- temporary objects, and the grants that the agent makes to branch_owner.
+SELECT coalesce(json_agg(ARRAY[identified.identity, identified.type, concat_ws(E'\n',
+    nullif(definition, ''),
+    'OWNER TO ' || owner::regrole::text,
+    CASE WHEN privileges IS NOT NULL THEN (
+        SELECT string_agg(line, E'\n' ORDER BY line COLLATE "C") FROM (
+            SELECT concat('GRANT ', string_agg(privilege_type, ', ' ORDER BY privilege_type COLLATE "C"), ' TO ',
+                coalesce(nullif(grantee, 0)::regrole::text, 'PUBLIC'), CASE WHEN is_grantable THEN ' WITH GRANT OPTION' END)
+            FROM (SELECT grantee, privilege_type, is_grantable FROM aclexplode(nullif(privileges, '{}'))
+                EXCEPT SELECT grantee, privilege_type, is_grantable FROM aclexplode(acldefault(acl_kind::"char", owner))) AS added
+            WHERE NOT (grantee IS NOT DISTINCT FROM to_regrole('branch_owner')::oid AND privilege_type = 'CREATE')
+            GROUP BY grantee, is_grantable
+            UNION ALL
+            SELECT concat('REVOKE ', string_agg(privilege_type, ', ' ORDER BY privilege_type COLLATE "C"), ' FROM ',
+                coalesce(nullif(grantee, 0)::regrole::text, 'PUBLIC'))
+            FROM (SELECT grantee, privilege_type FROM aclexplode(acldefault(acl_kind::"char", owner))
+                EXCEPT SELECT grantee, privilege_type FROM aclexplode(nullif(privileges, '{}'))) AS removed
+            GROUP BY grantee) AS lines (line)) END,
+    'COMMENT ' || quote_literal(description))]), '[]')
+FROM (
+{objects}
+) AS objects (catalog, id, column_number, owner, privileges, acl_kind, definition)
+LEFT JOIN (SELECT classoid, objoid, objsubid, description FROM pg_description
+    UNION ALL SELECT classoid, objoid, 0, description FROM pg_shdescription WHERE classoid = 'pg_database'::regclass) AS comments
+    ON (classoid, objoid, objsubid) = (catalog, id, column_number)
+CROSS JOIN pg_identify_object(catalog, id, column_number) AS identified
+WHERE (id >= 16384 OR catalog IN ('pg_namespace'::regclass, 'pg_database'::regclass, 'pg_extension'::regclass))
+    AND (catalog, id) NOT IN (SELECT classid, objid FROM pg_depend WHERE refclassid = 'pg_extension'::regclass AND deptype = 'e')
+    AND NOT coalesce(identified.schema COLLATE "C" ^@ ANY ('{pg_temp_,pg_toast}'), false)

@@ -1,0 +1,16 @@
+-- A source query of describe_objects.sql. It reads no password.
+SELECT tableoid, oid, 0, datdba, datacl, 'd', concat_ws(E'\n',
+    concat('ENCODING ', pg_encoding_to_char(encoding), ' LOCALE ', coalesce(datlocale, datcollate)),
+    (SELECT string_agg(line, E'\n' ORDER BY line COLLATE "C") FROM pg_db_role_setting, unnest(setconfig) AS setting,
+        concat('ROLE ' || nullif(setrole, 0)::regrole::text || ' ', 'SET ', setting) AS line WHERE setdatabase = oid))
+FROM pg_database WHERE datconnlimit <> -2
+UNION ALL
+SELECT tableoid, oid, 0, NULL, NULL, NULL, concat_ws(E'\n',
+    concat_ws(' ', CASE WHEN rolcanlogin THEN 'LOGIN' ELSE 'NOLOGIN' END, CASE WHEN rolsuper THEN 'SUPERUSER' END,
+        CASE WHEN rolcreatedb THEN 'CREATEDB' END, CASE WHEN rolcreaterole THEN 'CREATEROLE' END,
+        CASE WHEN NOT rolinherit THEN 'NOINHERIT' END, CASE WHEN rolreplication THEN 'REPLICATION' END,
+        CASE WHEN rolbypassrls THEN 'BYPASSRLS' END, 'CONNECTION LIMIT ' || nullif(rolconnlimit, -1)::text),
+    (SELECT 'IN ROLE ' || string_agg(DISTINCT roleid::regrole::text COLLATE "C", ', ') FROM pg_auth_members WHERE member = pg_authid.oid),
+    (SELECT string_agg('SET ' || setting, E'\n' ORDER BY setting) FROM pg_db_role_setting, unnest(setconfig) AS setting
+        WHERE (setdatabase, setrole) = (0, oid)))
+FROM pg_authid WHERE rolname <> 'branch_owner'
