@@ -137,16 +137,18 @@ impl Agent {
             let agent = self.clone();
             let is_standing = record.get_standby() == Some(spec);
             let versions = is_standing.then(|| self.servers.local_versions.follow_branch(branch));
+            let replica = record.iterate_replicas().find(|replica| replica.spec.id == spec.id).cloned();
             let server_spec = ServerSpec {
                 branch,
                 compute: spec.clone(),
                 ignored_settings: Default::default(),
                 snapshot_lock: Default::default(),
+                replica_horizons: compute.replica_horizons.clone(),
             };
             let supervise = async move {
                 let Agent { cluster, servers: factory, storage_probes, .. } = &*agent;
                 let supervisor = Supervisor { compute: &compute, spec: server_spec, factory, cluster, storage_probes };
-                supervisor.supervise_servers(requests, versions).await;
+                supervisor.supervise_servers(requests, versions, replica).await;
                 agent.computes.lock().remove(&compute.id);
             };
             self.supervisors.spawn(supervise.instrument(tracing::info_span!("compute", %branch, id = %spec.id)));

@@ -179,6 +179,9 @@ pub fn build_routes(agent: &Arc<Agent>) -> Router {
         .add_handler(|agent, GetStandbyStatus { compute, head_lsn }| async move {
             agent.find_compute(compute)?.call_standby(|reply| StandbyRequest::GetStatus(head_lsn, reply)).await
         })
+        .add_handler(|agent, GetReplicaStatus { compute }| async move {
+            agent.find_compute(compute)?.replica_probe.measure_status().await
+        })
         .add_handler(|_, MeasureCpuUtilization| crate::cpu_utilization::measure_cpu_utilization())
         .add_handler(|agent, GetCommittedLsn { branch }| async move {
             let primary = agent.get_primary(branch).await?;

@@ -8,7 +8,9 @@ use tokio::sync::{Mutex, mpsc, oneshot, watch};
 
 use crate::hung_processes::run_unless_hung;
 use crate::primary::Primary;
+use crate::replica_horizon::ReplicaHorizons;
 use crate::role::{Assignment, Role, RoleEvent};
+use crate::standby::ReplicaProbe;
 
 /// The supervisor owns the standby, and serves these in turn.
 pub enum StandbyRequest {
@@ -42,6 +44,8 @@ pub struct Compute {
     pub switch_lock: Mutex<()>,
     /// The replacement of the last forced attempt. Unforced attempts for it yield `switch_lock`.
     pub forced_replacement: parking_lot::Mutex<Option<ComputeId>>,
+    pub replica_horizons: ReplicaHorizons,
+    pub replica_probe: ReplicaProbe,
     has_stopped: watch::Sender<bool>,
 }
 
@@ -58,6 +62,8 @@ impl Compute {
             standby_requests,
             switch_lock: Mutex::new(()),
             forced_replacement: Default::default(),
+            replica_horizons: Default::default(),
+            replica_probe: Default::default(),
             has_stopped: watch::Sender::new(false),
         };
         (compute, receiver)
@@ -114,6 +120,11 @@ impl Compute {
         let mut primary = self.primary.subscribe();
         let primary = primary.wait_for(Option::is_some).await.expect("self is the sender");
         primary.clone().expect("the predicate held")
+    }
+
+    pub async fn wait_for_end_of(&self, primary: &Arc<Primary>) {
+        let has_ended = |current: &Option<_>| current.as_ref().is_none_or(|current| !Arc::ptr_eq(current, primary));
+        self.primary.subscribe().wait_for(has_ended).await.expect("self is the sender");
     }
 
     pub fn mark_stopped(&self) {

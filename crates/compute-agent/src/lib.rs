@@ -58,6 +58,9 @@ mod poll_timer;
 mod postmaster;
 mod primary;
 mod processes;
+mod replica_horizon;
+mod replica_protocol;
+mod replica_service;
 mod required_settings;
 mod retirement;
 mod retransmission;
@@ -89,6 +92,7 @@ mod table_names;
 mod tls;
 mod trial_server;
 mod unlogged;
+mod wal_buffer;
 mod wal_repair;
 mod wal_service;
 mod wal_setup;
@@ -113,7 +117,7 @@ pub async fn run_service(mut context: NodeContext, listeners: Listeners, config:
     let mut interrupts = signal(SignalKind::interrupt())?;
     let Listeners { control, data } = listeners;
     let listen_address = data.local_addr()?.ip();
-    drop(data);
+    let data = branchline_node::start_listening(data)?;
     let checkpoint_interval = config.get_import_checkpoint_interval();
     let agent = tokio::select! {
         agent = Agent::start(context.clone(), listen_address, config) => agent?,
@@ -136,6 +140,7 @@ pub async fn run_service(mut context: NodeContext, listeners: Listeners, config:
         never = agent.storage_probes.run_probes(|| agent.list_databases()) => match never {},
         never = agent.cluster.routes.ping_owners(context.issue_node_credential(), || agent.list_databases()) => match never {},
         never = dependencies::publish_host_versions(&agent.servers) => match never {},
+        never = replica_service::serve_replicas(&agent, data) => match never {},
         () = run_computes => Ok(()),
     }
 }

@@ -108,7 +108,7 @@ async fn report_state(server: &Server, status: &StatusPublisher) {
     }
 }
 
-async fn wait_for_hang(server: &Server, status: &StatusPublisher) -> Error {
+pub async fn wait_for_hang(server: &Server, status: &StatusPublisher) -> Error {
     loop {
         for _ in 0..IDLE_POLLS_PER_PROBE {
             sleep(PROBE_INTERVAL).await;
@@ -123,7 +123,7 @@ async fn wait_for_hang(server: &Server, status: &StatusPublisher) -> Error {
 }
 
 /// A setting that needs a restart takes effect at the next start or swap.
-async fn follow_settings(databases: &TableCache<DatabaseRecord>, branch: BranchId, server: &Server) {
+pub async fn follow_settings(databases: &TableCache<DatabaseRecord>, branch: BranchId, server: &Server) {
     let mut current = server.user_settings.clone();
     loop {
         let get_changed = |record: &DatabaseRecord| (record.settings != current).then(|| record.settings.clone());

@@ -232,7 +232,8 @@ async fn start_server(
     }
     // Storage revalidates a database whose DROP did not commit when it ingests a shutdown checkpoint.
     let read_lsn = if state.has_interrupted_drop && snapshot.is_none() { start.end.lsn } else { position.lsn };
-    let start_point = StartPoint { state, start_files: start.files, state_lsn: first_lsn, read_lsn, is_standby: false };
+    let start_point =
+        StartPoint { state, start_files: start.files, state_lsn: first_lsn, read_lsn, standby_kind: None };
     let prepared = factory.prepare_server(spec, start_point).await?;
     let login_check = StartLoginCheck::begin(records, branch, &prepared.directory)?;
     let mut _snapshot_guard = None;

@@ -108,6 +108,7 @@ pub struct Server {
     pub unlogged: UnloggedSender,
     /// The unlogged relations that were empty at the start. It is unset if they kept their rows.
     pub emptied_relation_count: OnceLock<usize>,
+    pub _horizon_holder: AbortOnDropHandle<()>,
     pub _staging: Arc<Staging>,
     pub postmaster: Postmaster,
     pub shared: Arc<SharedServer>,

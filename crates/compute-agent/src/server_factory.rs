@@ -13,6 +13,7 @@ use branchline_session_protocol::{SESSION_KEY_VARIABLE, SessionKey};
 use branchline_shim_launcher::{CacheSizes, configure_command, link_library, split_cache_bytes};
 use branchline_types::{BranchId, Error, Lsn, Result};
 use branchline_wire::Scope;
+use tokio_util::task::AbortOnDropHandle;
 
 use crate::admin::AdminSessions;
 use crate::blocking::run_blocking;
@@ -31,6 +32,7 @@ use crate::installation::Installations;
 use crate::isolation::PortAllocator;
 use crate::metrics::Metrics;
 use crate::postmaster::Postmaster;
+use crate::replica_horizon::ReplicaHorizons;
 use crate::server::{Server, SharedServerGuard, hold_direct_logins};
 use crate::server_logs::{BranchLog, ServerLogs};
 use crate::settings;
@@ -65,6 +67,17 @@ pub struct ServerSpec {
     pub ignored_settings: IgnoredSettings,
     /// Held by a start that has voided the saved unlogged relations. Cancelling that start would lose them.
     pub snapshot_lock: tokio::sync::Mutex<()>,
+    pub replica_horizons: ReplicaHorizons,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum StandbyKind {
+    Replacement,
+    Standing,
+    /// Without `cache_bytes`, its cache has the primary's size.
+    Replica {
+        cache_bytes: Option<u64>,
+    },
 }
 
 /// The position in the log at which one server starts.
@@ -76,7 +89,8 @@ pub struct StartPoint {
     pub state_lsn: Lsn,
     /// No page is read at a lower LSN.
     pub read_lsn: Lsn,
-    pub is_standby: bool,
+    /// `None` for a primary.
+    pub standby_kind: Option<StandbyKind>,
 }
 
 /// The shared memory and the directory, before PostgreSQL runs.
@@ -93,12 +107,14 @@ pub struct PreparedServer<'a> {
     shared_buffer_bytes: u64,
     is_token_branch: bool,
     log: BranchLog,
+    replica_horizons: ReplicaHorizons,
     shared_guard: SharedServerGuard,
 }
 
 impl ServerFactory {
     pub async fn prepare_server(&self, spec: &ServerSpec, start: StartPoint) -> Result<PreparedServer<'_>> {
-        let StartPoint { mut state, start_files, state_lsn, read_lsn, is_standby } = start;
+        let StartPoint { mut state, start_files, state_lsn, read_lsn, standby_kind } = start;
+        let is_standby = standby_kind.is_some();
         assert!(state_lsn <= read_lsn, "state_lsn {state_lsn} is after read_lsn {read_lsn}");
         let ClusterClient { context, records, routes: route_table, .. } = &*self.cluster;
         let branch = spec.branch;
@@ -110,13 +126,18 @@ impl ServerFactory {
             None => self.installations.default.clone(),
         };
         let metadata = &records.metadata;
-        let wal_setup =
-            WalSetup::prepare(metadata, branch, &database.settings, &mut state.cluster, read_lsn, is_standby).await?;
+        let mut wal_setup = WalSetup::prepare(branch, &database.settings, &mut state.cluster, read_lsn, is_standby)?;
+        let mut cache_bytes = branch_record.cache_bytes;
+        match standby_kind {
+            Some(StandbyKind::Replica { cache_bytes: replica_bytes }) => cache_bytes = replica_bytes.or(cache_bytes),
+            Some(_) => wal_setup.reserve_timeline(metadata, branch, &mut state.cluster).await?,
+            None => {}
+        }
         database.check_major_version()?;
         let routes = route_table.wait_for_routes(database.id, None).await;
         let default_cache_bytes = get_default_cache_bytes(&database, spec.compute.is_test_branch);
         let CacheSizes { shared_buffer_bytes, page_cache_bytes } =
-            split_cache_bytes(branch_record.cache_bytes.unwrap_or(default_cache_bytes));
+            split_cache_bytes(cache_bytes.unwrap_or(default_cache_bytes));
         let reservation =
             if spec.compute.is_test_branch { None } else { self.cache_memory.reserve_bytes(branch, page_cache_bytes) };
         let config = ServerConfig {
@@ -132,6 +153,9 @@ impl ServerFactory {
         let directory = Arc::new(self.directories.create_directory()?.assign_user(self.directories.allocate_user_id()));
         let shared = Arc::new(SharedServer::create(&directory.get_shared_path(), config)?);
         shared.get_granted_catalog_lease().set_state(create_catalog_state(&state, is_standby));
+        if let Some(StandbyKind::Replica { .. }) = standby_kind {
+            shared.enable_read_rounds(read_lsn);
+        }
         shared.set_has_access_rules(database.access_rules.is_some())?;
         let backup_wait = hold_direct_logins(records, branch, &shared)?;
         if branch_record.allows_outbound {
@@ -187,6 +211,7 @@ impl ServerFactory {
             shared_buffer_bytes,
             is_token_branch,
             log,
+            replica_horizons: spec.replica_horizons.clone(),
             shared_guard,
         })
     }
@@ -262,7 +287,9 @@ impl PreparedServer<'_> {
         }
         readiness?;
         wal_service.write_timeline_history()?;
+        let horizon_holder = tokio::spawn(self.replica_horizons.hold_on_server(admin.clone(), shared.clone()));
         Ok(Server {
+            _horizon_holder: AbortOnDropHandle::new(horizon_holder),
             address: format!("{}:{port}", context.get_host()),
             unlogged: UnloggedSender::new(unlogged_files.clone(), admin.clone(), read_lsn),
             _staging: factory.unlogged_stagings.register_server(postmaster.get_pid(), unlogged_files)?,

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use branchline_local_versions::LocalVersions;
-use branchline_metadata::records::{ComputeRecord, ComputeState, ComputeStatusRecord, ReaderPinRecord};
+use branchline_metadata::records::{ComputeRecord, ComputeState, ComputeStatusRecord, ReaderPinRecord, Replica};
 use branchline_rpc::calls::agent::{FindStorageFault, PromoteStandby, StopCompute, StopProgress};
 use branchline_types::{Error, Result};
 use futures::FutureExt;
@@ -20,8 +20,8 @@ use crate::owner_role::wait_for_stale_login;
 use crate::primary::Primary;
 use crate::retirement;
 use crate::role::{Assignment, Role, RoleEvent};
-use crate::server_factory::{ServerFactory, ServerSpec};
-use crate::standby::{Standby, StandingStandby, assign_ready_standby, record_promotion};
+use crate::server_factory::{ServerFactory, ServerSpec, StandbyKind};
+use crate::standby::{ReadReplica, Standby, StandingStandby, assign_ready_standby, record_promotion};
 use crate::start_queue::StartPermit;
 use crate::status::StatusPublisher;
 use crate::storage_probes::StorageProbes;
@@ -55,6 +55,7 @@ impl Supervisor<'_> {
         &self,
         standby_requests: mpsc::Receiver<StandbyRequest>,
         mut versions: Option<Arc<LocalVersions>>,
+        replica: Option<Replica>,
     ) {
         let initial_status = ComputeStatusRecord {
             branch: self.spec.branch,
@@ -72,7 +73,18 @@ impl Supervisor<'_> {
         let status = StatusPublisher::start(self.cluster.context.metadata.clone(), self.storage_probes, initial_status);
         let mut standby = None;
         let mut restart_cause = describe_earlier_run(self.cluster, self.spec.branch, self.compute.id);
-        if let Some(versions) = &versions {
+        if let Some(replica) = &replica {
+            drop(standby_requests);
+            let probe = &self.compute.replica_probe;
+            let replica = ReadReplica { factory: self.factory, spec: &self.spec, replica, probe, status: &status };
+            tokio::select! {
+                biased;
+                _ = self.compute.wait_for_role(|role| role != Role::Standby) => {}
+                never = replica.maintain_server(&mut standby) => match never {},
+            }
+            probe.clear_status();
+            status.set_state(ComputeState::Starting);
+        } else if let Some(versions) = &versions {
             drop(standby_requests);
             let standing = StandingStandby { factory: self.factory, spec: &self.spec, versions, status: &status };
             tokio::select! {
@@ -233,7 +245,10 @@ impl Supervisor<'_> {
         let start_standby = || async {
             let start = async {
                 let _permit = self.factory.start_queue.acquire_replacement_permit().await;
-                self.spec.ignored_settings.retry_start(|| Standby::start(self.factory, &self.spec, false)).await
+                self.spec
+                    .ignored_settings
+                    .retry_start(|| Standby::start(self.factory, &self.spec, StandbyKind::Replacement))
+                    .await
             };
             tokio::select! {
                 biased;

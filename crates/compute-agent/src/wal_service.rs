@@ -106,6 +106,10 @@ impl WalService {
         Ok(())
     }
 
+    pub fn has_archiver(&self) -> bool {
+        self.handler.archive_timeline.is_some()
+    }
+
     pub fn get_archive_queue(&self) -> &ArchiveQueue {
         &self.handler.archive_queue
     }

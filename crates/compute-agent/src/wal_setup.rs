@@ -107,8 +107,7 @@ pub struct WalSetup {
 
 impl WalSetup {
     /// Removes the slots and the timeline history from the files of `state`, which is the state at `start_lsn`.
-    pub async fn prepare(
-        metadata: &Metadata,
+    pub fn prepare(
         branch: BranchId,
         user_settings: &Settings,
         state: &mut ClusterState,
@@ -118,13 +117,22 @@ impl WalSetup {
         let slots = LoggedSlots::take_from(&mut state.files, branch);
         let origin = WalOrigin { start_lsn, identity: state.control.get_wal_identity(), history: take_history(state)? };
         let requirements = StateRequirements::measure_state(state, &slots.list_states()?, is_standby)?;
-        let mut settings = Vec::new();
-        let mut archive_timeline = has_archiver(user_settings, state).then_some(origin.identity.timeline);
-        if is_standby && let Some(timeline) = &mut archive_timeline {
-            *timeline = allocate_timeline(metadata, branch, &state.control, start_lsn, true).await?;
-            settings.push(configure_promotion(state, *timeline));
+        let archive_timeline = has_archiver(user_settings, state).then_some(origin.identity.timeline);
+        Ok(Self { slots, requirements, origin, archive_timeline, is_standby, settings: Vec::new() })
+    }
+
+    /// Gives a standby with an archiver an unused timeline for its promotion. It can then follow no other timeline.
+    pub async fn reserve_timeline(
+        &mut self,
+        metadata: &Metadata,
+        branch: BranchId,
+        state: &mut ClusterState,
+    ) -> Result<()> {
+        if let Some(timeline) = &mut self.archive_timeline {
+            *timeline = allocate_timeline(metadata, branch, &state.control, self.origin.start_lsn, true).await?;
+            self.settings.push(configure_promotion(state, *timeline));
         }
-        Ok(Self { slots, requirements, origin, archive_timeline, is_standby, settings })
+        Ok(())
     }
 
     /// Returns settings for PostgreSQL's command line. The configuration files in `directory` must be final.

@@ -20,6 +20,7 @@ use tokio_util::task::TaskTracker;
 use tokio_util::task::task_tracker::TaskTrackerToken;
 
 use crate::pacer::{Pacer, RateLimit};
+use crate::wal_buffer::WalBuffer;
 
 /// After this, the epoch is left open for the next writer to recover.
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(5);
@@ -32,7 +33,7 @@ struct Progress {
     server: Option<Arc<SharedServer>>,
     committed_position: LogPosition,
     lease_expiry_nanos: u64,
-    /// Dropped at the next commit. A busy server has none, so its commits wake no task.
+    /// Dropped at the next commit. A busy server without replicas has none, so its commits wake no task.
     commit_waiters: Vec<oneshot::Sender<()>>,
 }
 
@@ -82,6 +83,9 @@ struct FinalWal {
     bytes: Vec<u8>,
 }
 
+/// The buffer exists only while a read replica is connected.
+type RecentWal = Arc<Mutex<Weak<Mutex<WalBuffer>>>>;
+
 struct RingSource {
     server: Arc<SharedServer>,
     pacer: Pacer,
@@ -89,6 +93,7 @@ struct RingSource {
     /// The record boundary at which a released server's WAL ends.
     end_lsn: Option<Lsn>,
     final_wal: Arc<Mutex<FinalWal>>,
+    recent_wal: RecentWal,
     _token: TaskTrackerToken,
 }
 
@@ -119,6 +124,9 @@ impl WalSource for RingSource {
                 self.taken_lsn = lsn + bytes.len() as u64;
                 if is_released {
                     self.final_wal.lock().bytes.extend_from_slice(&bytes);
+                }
+                if let Some(buffer) = self.recent_wal.lock().upgrade() {
+                    buffer.lock().append_bytes(lsn, &bytes);
                 }
                 SourceEvent::Wal(lsn, bytes)
             }
@@ -158,6 +166,7 @@ pub struct WalWriter {
     sources: TaskTracker,
     rate_limit: Arc<RateLimit>,
     final_wal: Arc<Mutex<FinalWal>>,
+    recent_wal: RecentWal,
 }
 
 impl WalWriter {
@@ -176,6 +185,7 @@ impl WalWriter {
             sources: TaskTracker::new(),
             rate_limit: Arc::default(),
             final_wal: Arc::default(),
+            recent_wal: Arc::default(),
         }
     }
 
@@ -202,11 +212,20 @@ impl WalWriter {
     pub async fn wait_for_commit(&self, lsn: Lsn) {
         let add_waiter = || {
             let (mut progress, (sender, receiver)) = (self.observer.progress.lock(), oneshot::channel());
+            progress.commit_waiters.retain(|waiter| !waiter.is_closed());
             (progress.committed_position.lsn == lsn).then(|| progress.commit_waiters.push(sender)).map(|()| receiver)
         };
         while let Some(receiver) = add_waiter() {
             receiver.await.ok();
         }
+    }
+
+    /// Returns a buffer that gets the server's WAL from now on, also before it is committed.
+    pub fn retain_recent_wal(&self) -> Arc<Mutex<WalBuffer>> {
+        let mut recent_wal = self.recent_wal.lock();
+        let buffer = recent_wal.upgrade().unwrap_or_default();
+        *recent_wal = Arc::downgrade(&buffer);
+        buffer
     }
 
     /// Appends the agent's own records. PostgreSQL must not be writing.
@@ -238,6 +257,7 @@ impl WalWriter {
             taken_lsn: position.lsn,
             end_lsn: None,
             final_wal: self.final_wal.clone(),
+            recent_wal: self.recent_wal.clone(),
             _token: self.sources.token(),
         });
         Ok(())

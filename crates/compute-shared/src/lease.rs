@@ -48,7 +48,8 @@ impl SharedServer {
         self.is_primary() && !self.is_released() && self.get_header().lease.is_valid_for(nanoseconds)
     }
 
-    /// Returns once the lease was valid at some instant during the call. A standby needs no lease.
+    /// Returns once the lease was valid at some instant during the call. A standby needs no lease, and a
+    /// replica needs a read index instead.
     pub fn wait_for_lease(&self, timeout: Duration, is_cancelled: impl Fn() -> bool) -> Result<()> {
         let header = self.get_header();
         let mut deadline = None;

@@ -37,6 +37,7 @@ mod memory;
 mod pages;
 mod placeholder;
 mod process_classes;
+mod read_index;
 mod release;
 mod routing;
 mod server;
@@ -65,6 +66,7 @@ pub use placeholder::{
     FileClass, classify_new_file, list_logged_forks, load_slru_file, mark_relation_logged, resolve_file_class,
 };
 pub use process_classes::ProcessClass;
+pub use read_index::ReadRounds;
 pub use release::{CatalogState, RouteState};
 pub use routing::{Routing, WriteFence};
 pub use server::{ServerConfig, SharedServer};

@@ -18,7 +18,7 @@ use self::catalog_lease::{GRANTED_NANOSECONDS, GrantedCatalogLease, HeldCatalogL
 use crate::duties::Duties;
 use crate::lock_transfer::LockTransfers;
 use crate::sync::Notifier;
-use crate::{SharedServer, WriteFence};
+use crate::{Routing, SharedServer, WriteFence};
 
 const RELEASED: u32 = 1;
 const DETACHED: u32 = 2;
@@ -44,6 +44,16 @@ pub struct RouteState {
     duties: Duties,
 }
 
+impl Routing {
+    pub fn get_route_state(&self) -> RouteState {
+        RouteState {
+            min_versions: self.min_versions.clone(),
+            write_fence: self.write_fence,
+            duties: self.duties.clone(),
+        }
+    }
+}
+
 impl SharedServer {
     /// Stops commits, and the output of every process that can write, for good. The result has every route change that
     /// this server has confirmed, and later ones fail.
@@ -52,12 +62,7 @@ impl SharedServer {
     /// this call therefore covers everything that any client has seen, and every page that was evicted.
     pub fn begin_release(&self) -> Result<RouteState> {
         self.get_header().release.phase.fetch_max(RELEASED, SeqCst);
-        let routing = self.get_routing()?;
-        Ok(RouteState {
-            min_versions: routing.min_versions.clone(),
-            write_fence: routing.write_fence,
-            duties: routing.duties.clone(),
-        })
+        Ok(self.get_routing()?.get_route_state())
     }
 
     pub fn is_released(&self) -> bool {

@@ -23,6 +23,7 @@ use crate::local_files::checksums::ChecksumTable;
 use crate::memory::SharedMemory;
 use crate::pages::{CacheFiles, CacheSet, LastSpillFile, PageState, SPILL_DIRECTORY_NAME, WriteRecord};
 use crate::process_classes::ProcessClasses;
+use crate::read_index::ReadRounds;
 use crate::release::ReleaseState;
 use crate::routing::{Routing, RoutingCache, SharedRouting};
 use crate::socket_permits::SocketPermits;
@@ -59,9 +60,11 @@ pub(crate) struct Header {
     segment_bytes: AtomicU32,
     sequence_advance_count: AtomicU32,
     dependency_change_count: AtomicU32,
+    pub has_replicas: AtomicU32,
     pub closed: ClosedFlag,
     pub release: ReleaseState,
     pub lease: Lease,
+    pub read_rounds: ReadRounds,
     pub commit_times: CommitTimes,
     pub routing: SharedRouting,
     pub jobs: JobState,

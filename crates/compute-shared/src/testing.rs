@@ -121,6 +121,12 @@ impl TestServer {
     }
 
     pub fn start_with_cache(page_cache_bytes: u64, is_cache_in_memory: bool) -> Self {
+        let server = Self::start_standby(page_cache_bytes, is_cache_in_memory);
+        server.begin_writing(LogPosition { lsn: START_LSN, ..LogPosition::default() });
+        server
+    }
+
+    pub fn start_standby(page_cache_bytes: u64, is_cache_in_memory: bool) -> Self {
         let page_server = MockPageServer::start();
         let directory = TempDir::new().unwrap();
         let config = ServerConfig {
@@ -134,7 +140,6 @@ impl TestServer {
             logged_forks: Vec::new(),
         };
         let server = SharedServer::create(directory.path(), config).unwrap();
-        server.begin_writing(LogPosition { lsn: START_LSN, ..LogPosition::default() });
         Self { server, page_server, directory }
     }
 }
@@ -176,6 +181,10 @@ impl<'a> MockBackend<'a> {
 impl Backend for MockBackend<'_> {
     fn get_wal_position(&self) -> Lsn {
         self.wal_position.get()
+    }
+
+    fn wait_for_replay(&self, lsn: Lsn) -> branchline_types::Result<()> {
+        Err(branchline_types::Error::refused(format!("replay has not reached {lsn}")))
     }
 
     fn flush_wal(&self, lsn: Lsn) {

@@ -65,7 +65,7 @@ pub struct NodeContext {
 pub struct Listeners {
     /// Control calls, health, metrics and, on a controller, the HTTP API.
     pub control: std::net::TcpListener,
-    /// Data-path frames or, on a gateway, the PostgreSQL protocol. Controllers and compute agents drop it.
+    /// Data-path frames or, on a gateway, the PostgreSQL protocol. Controllers drop it.
     pub data: std::net::TcpListener,
 }
 

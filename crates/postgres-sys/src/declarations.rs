@@ -20,6 +20,7 @@ declare_postgres_interface! {
         GucStackState = c_uint;
         HASHACTION = c_uint;
         LOCKMETHODID = u16;
+        LWLockMode = c_uint;
         LockAcquireResult = c_uint;
         LogStmtLevel = c_uint;
         NodeTag = c_uint;
@@ -226,6 +227,7 @@ declare_postgres_interface! {
         LOGSTMT_DDL: LogStmtLevel;
         LOG_SERVER_ONLY: c_int;
         LWLOCK_PADDED_SIZE: usize;
+        LW_EXCLUSIVE: LWLockMode;
         LargeObjectMetadataRelationId: Oid;
         LargeObjectRelationId: Oid;
         MAIN_FORKNUM: ForkNumber;
@@ -259,6 +261,7 @@ declare_postgres_interface! {
         PG_WAIT_LOCK: u32;
         PROCESS_UTILITY_SUBCOMMAND: ProcessUtilityContext;
         PROCOID: c_int;
+        PROC_AFFECTS_ALL_HORIZONS: u8;
         P_NEW: BlockNumber;
         P_NONE: BlockNumber;
         RAW_PARSE_DEFAULT: RawParseMode;
@@ -461,14 +464,14 @@ declare_postgres_interface! {
             id: c_int, cc_nbuckets: c_int, cc_tupdesc: *mut TupleDescData, cc_bucket: *mut dlist_head, cc_nkeys: c_int,
             cc_nlbuckets: c_int, cc_lbucket: *mut dlist_head
         }
-        CopyStmt { is_from: bool, is_program: bool, filename: *mut c_char }
+        CopyStmt { relation: *mut RangeVar, is_from: bool, is_program: bool, filename: *mut c_char }
         CreateTableSpaceStmt { location: *mut c_char }
         DestReceiver {}
         EState { es_processed: u64, es_opened_result_relations: *mut List, es_tuple_routing_result_relations: *mut List }
         ErrorContextCallback {}
         ErrorData {
             elevel: c_int, output_to_server: bool, funcname: *const c_char, sqlerrcode: c_int, message: *mut c_char,
-            detail: *mut c_char
+            detail: *mut c_char, hint: *mut c_char
         }
         ExprContext {}
         FmgrBuiltin { funcName: *const c_char }
@@ -505,8 +508,9 @@ declare_postgres_interface! {
         Node {}
         ObjectAccessDrop { dropflags: c_int }
         ObjectAccessPostCreate { is_internal: bool }
-        PGPROC { waitLSN: XLogRecPtr, syncRepState: c_int }
+        PGPROC { waitLSN: XLogRecPtr, syncRepState: c_int, xmin: TransactionId, pgxactoff: c_int, statusFlags: u8 }
         PQcommMethods { flush: FlushMethod, putmessage: PutMessageMethod }
+        PROC_HDR { statusFlags: *mut u8 }
         ParallelIndexScanDescData {}
         ParamListInfoData {}
         ParseState {}
@@ -522,7 +526,7 @@ declare_postgres_interface! {
         Plan {}
         PlannedStmt {
             jitFlags: c_int, planTree: *mut Plan, relationOids: *mut List, utilityStmt: *mut Node, stmt_location: c_int,
-            stmt_len: c_int
+            stmt_len: c_int, rtable: *mut List
         }
         Port {
             sock: c_int, remote_host: *mut c_char, remote_port: *mut c_char, database_name: *mut c_char,
@@ -537,6 +541,7 @@ declare_postgres_interface! {
         QueryCompletion {}
         QueryDesc { operation: CmdType, plannedstmt: *mut PlannedStmt, estate: *mut EState }
         QueryEnvironment {}
+        RangeTblEntry { relkind: c_char }
         RangeVar {}
         RawStmt { stmt: *mut Node, stmt_location: c_int }
         RelFileLocator { spcOid: Oid, dbOid: Oid, relNumber: Oid }
@@ -668,6 +673,7 @@ declare_postgres_interface! {
         PostmasterPid: c_int;
         PqCommMethods: *const PQcommMethods;
         ProcDiePending: c_int;
+        ProcGlobal: *mut PROC_HDR;
         ProcLastRecPtr: XLogRecPtr;
         ProcessUtility_hook: ProcessUtility_hook_type;
         QueryCancelPending: c_int;
@@ -707,6 +713,7 @@ declare_postgres_interface! {
         shmem_request_hook: shmem_request_hook_type;
         standard_conforming_strings: bool;
         synchronous_commit: c_int;
+        vacuum_truncate: bool;
     }
 
     arrays {
@@ -789,12 +796,15 @@ declare_postgres_interface! {
         fn GetUserIdAndSecContext(role: *mut Oid, flags: *mut c_int);
         fn GetUserNameFromId(role: Oid, is_missing_allowed: bool) -> *mut c_char;
         fn GetXLogInsertRecPtr() -> XLogRecPtr;
+        fn GetXLogReplayRecPtr(timeline: *mut TimeLineID) -> XLogRecPtr;
         fn IsAbortedTransactionBlockState() -> bool;
         fn IsInParallelMode() -> bool;
         fn IsLogicalWorker() -> bool;
+        fn InitProcessPhase2();
         fn IsTransactionBlock() -> bool;
         fn IsTransactionOrTransactionBlock() -> bool;
         fn IsTransactionState() -> bool;
+        fn LWLockAcquire(lock: *mut LWLock, mode: LWLockMode) -> bool;
         fn LWLockHeldByMe(lock: *mut LWLock) -> bool;
         fn LWLockRelease(lock: *mut LWLock);
         fn LockAcquire(
@@ -982,6 +992,7 @@ declare_postgres_interface! {
         fn pnstrdup(text: *const c_char, length: usize) -> *mut c_char;
         fn populate_compact_attribute(description: *mut TupleDescData, index: c_int);
         fn pq_getbyte() -> c_int;
+        fn pq_getbytes(buffer: *mut c_void, length: usize) -> c_int;
         fn pq_getmessage(buffer: *mut StringInfoData, max_length: c_int) -> c_int;
         fn pq_startmsgread();
         fn pstrdup(text: *const c_char) -> *mut c_char;

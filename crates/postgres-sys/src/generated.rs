@@ -176,6 +176,7 @@ pub const LOG: c_int = 15;
 pub const LOGSTMT_DDL: LogStmtLevel = 1;
 pub const LOG_SERVER_ONLY: c_int = 16;
 pub const LWLOCK_PADDED_SIZE: usize = 128;
+pub const LW_EXCLUSIVE: LWLockMode = 0;
 pub const LargeObjectMetadataRelationId: Oid = 2995;
 pub const LargeObjectRelationId: Oid = 2613;
 pub const MAIN_FORKNUM: ForkNumber = 0;
@@ -209,6 +210,7 @@ pub const PGC_S_SESSION: GucSource = 13;
 pub const PG_WAIT_LOCK: u32 = 50331648;
 pub const PROCESS_UTILITY_SUBCOMMAND: ProcessUtilityContext = 3;
 pub const PROCOID: c_int = 47;
+pub const PROC_AFFECTS_ALL_HORIZONS: u8 = 32;
 pub const P_NEW: BlockNumber = 4294967295;
 pub const P_NONE: BlockNumber = 0;
 pub const RAW_PARSE_DEFAULT: RawParseMode = 0;
@@ -486,6 +488,7 @@ impl CatCache {
 }
 
 impl CopyStmt {
+    pub const relation: Field<Self, *mut RangeVar> = Field::new(8);
     pub const is_from: Field<Self, bool> = Field::new(32);
     pub const is_program: Field<Self, bool> = Field::new(33);
     pub const filename: Field<Self, *mut c_char> = Field::new(40);
@@ -508,6 +511,7 @@ impl ErrorData {
     pub const sqlerrcode: Field<Self, c_int> = Field::new(48);
     pub const message: Field<Self, *mut c_char> = Field::new(56);
     pub const detail: Field<Self, *mut c_char> = Field::new(64);
+    pub const hint: Field<Self, *mut c_char> = Field::new(80);
 }
 
 impl FmgrBuiltin {
@@ -599,11 +603,18 @@ impl ObjectAccessPostCreate {
 impl PGPROC {
     pub const waitLSN: Field<Self, XLogRecPtr> = Field::new(152);
     pub const syncRepState: Field<Self, c_int> = Field::new(160);
+    pub const xmin: Field<Self, TransactionId> = Field::new(56);
+    pub const pgxactoff: Field<Self, c_int> = Field::new(64);
+    pub const statusFlags: Field<Self, u8> = Field::new(148);
 }
 
 impl PQcommMethods {
     pub const flush: Field<Self, FlushMethod> = Field::new(8);
     pub const putmessage: Field<Self, PutMessageMethod> = Field::new(32);
+}
+
+impl PROC_HDR {
+    pub const statusFlags: Field<Self, *mut u8> = Field::new(24);
 }
 
 impl PgBackendStatus {
@@ -641,6 +652,7 @@ impl PlannedStmt {
     pub const utilityStmt: Field<Self, *mut Node> = Field::new(144);
     pub const stmt_location: Field<Self, c_int> = Field::new(152);
     pub const stmt_len: Field<Self, c_int> = Field::new(156);
+    pub const rtable: Field<Self, *mut List> = Field::new(56);
 }
 
 impl Port {
@@ -668,6 +680,10 @@ impl QueryDesc {
     pub const operation: Field<Self, CmdType> = Field::new(0);
     pub const plannedstmt: Field<Self, *mut PlannedStmt> = Field::new(8);
     pub const estate: Field<Self, *mut EState> = Field::new(80);
+}
+
+impl RangeTblEntry {
+    pub const relkind: Field<Self, c_char> = Field::new(33);
 }
 
 impl RawStmt {

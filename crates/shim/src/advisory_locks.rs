@@ -1,4 +1,4 @@
-//! Refuses advisory locks on a released server, where they would not exclude the sessions of its successor.
+//! Refuses advisory locks on a released server and on a replica, where they would not exclude the sessions of the primary.
 
 #![allow(unsafe_code)]
 
@@ -39,6 +39,7 @@ fn check_not_released() {
 }
 
 fn acquire_lock(call: Call) -> usize {
+    crate::replica::restrictions::refuse_action("acquire an advisory lock");
     check_not_released();
     HAS_REQUESTED_LOCK.set(true);
     let result = call.run_original();

@@ -8,7 +8,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use branchline_compute_shared::Backend;
 use branchline_postgres_format::TIME_BARRIER_NAME;
-use branchline_types::{AGENT_BARRIER_USER, AGENT_LOCKS_USER, AGENT_OVERRIDE_USER, Lsn};
+use branchline_types::{AGENT_BARRIER_USER, AGENT_HORIZON_USER, AGENT_LOCKS_USER, AGENT_OVERRIDE_USER, Lsn};
 
 use crate::backend::CurrentProcess;
 use crate::errors::{UNABLE_TO_CONNECT, raise_error};
@@ -38,6 +38,10 @@ pub fn begin_login(mask: *const libc::sigset_t) {
         raise_error(sys::FATAL, UNABLE_TO_CONNECT, "the agent's login ends after its time barrier".to_owned());
     } else if host == b"[local]" && user == AGENT_LOCKS_USER.as_bytes() {
         raise_error(sys::FATAL, UNABLE_TO_CONNECT, format_exclusive_locks());
+    } else if host == b"[local]" && user == AGENT_HORIZON_USER.as_bytes() {
+        crate::replica_horizon::hold_horizon();
+    } else if host != b"[local]" {
+        crate::replica::admission::begin_login();
     }
 }
 

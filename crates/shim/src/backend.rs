@@ -5,14 +5,25 @@
 mod running;
 
 use std::ptr;
+use std::time::{Duration, Instant};
 
 use branchline_compute_shared::Backend;
 use branchline_postgres_format::Xid;
-use branchline_types::Lsn;
+use branchline_types::{Error, Lsn, Result};
 
 use crate::errors::raise_storage_error;
 use crate::postgres::{insert_noop_record, is_in_recovery, read_global, sys};
 use crate::server::get_server;
+
+/// One record takes this long only if its replay waits for the buffer that the caller is reading.
+const RECORD_REPLAY_TIMEOUT: Duration = Duration::from_secs(1);
+const REPLAY_POLL_INTERVAL: Duration = Duration::from_micros(100);
+
+/// Returns the end of the last record that a standby has applied completely.
+pub fn get_replay_lsn() -> Lsn {
+    // SAFETY: the timeline is optional.
+    Lsn(unsafe { sys::GetXLogReplayRecPtr(ptr::null_mut()) })
+}
 
 /// Wakes the WAL writer if `wal_writer_flush_after` bytes are waiting. A bulk write would otherwise fill the WAL buffers
 /// between the writer's rounds, and then capture and write its own WAL one page at a time.
@@ -56,6 +67,19 @@ impl Backend for CurrentProcess {
         if !is_in_recovery() {
             wait_for_commit(lsn);
         }
+    }
+
+    fn wait_for_replay(&self, lsn: Lsn) -> Result<()> {
+        let deadline = Instant::now() + RECORD_REPLAY_TIMEOUT;
+        while read_global!(MyBackendType) != sys::B_STARTUP && get_replay_lsn() < lsn {
+            if self.is_cancelled() || Instant::now() >= deadline {
+                return Err(Error::refused(format!(
+                    "the read replica is still replaying the record that ends at {lsn}"
+                )));
+            }
+            std::thread::sleep(REPLAY_POLL_INTERVAL);
+        }
+        Ok(())
     }
 
     fn is_xid_running(&self, xid: Xid) -> bool {

@@ -19,9 +19,9 @@ use crate::server::find_server;
 use crate::{
     advisory_locks, allowed_extensions, bulk_writes, commit, commit_exposure, database_copy, dependency_changes,
     direct_reads, early_release, error_reports, explicit_flush, history, index_prefetch, init_forks, login_origin,
-    outcome, pipeline, read_only, replication_commands, replies, reply_filter, restore_confinement, restrictions,
-    reversal_markers, route, scheduled_jobs, sequences, session_state, setval, slots, statement_start, tasks,
-    time_barrier, token_confinement,
+    outcome, pipeline, read_only, replica, replication_commands, replies, reply_filter, restore_confinement,
+    restrictions, reversal_markers, route, scheduled_jobs, sequences, session_state, setval, slots, statement_start,
+    tasks, time_barrier, token_confinement,
 };
 
 /// The hooks of the preloaded libraries.
@@ -57,6 +57,7 @@ pub fn install_hooks() -> Result<()> {
         slots::install_hooks()?;
         advisory_locks::install_hooks()?;
         read_only::install_hooks()?;
+        replica::restrictions::install_hooks()?;
         large_objects::install_hooks()?;
         commit_exposure::install_hooks()?;
         explicit_flush::install_hooks()?;
@@ -98,6 +99,7 @@ unsafe extern "C" fn start_executor(query: *mut sys::QueryDesc, flags: c_int) {
     unsafe {
         if has_agent() {
             statement_start::admit_statement(|| session_state::has_shared_snapshot(query));
+            replica::restrictions::check_plan(sys::QueryDesc::plannedstmt.read_value(query));
             builtins::record_plan(sys::QueryDesc::plannedstmt.read_value(query));
             token_confinement::replace_superuser();
         }
@@ -139,6 +141,7 @@ unsafe extern "C" fn process_utility(
             }
             statement_start::admit_statement(|| release::needs_no_new_snapshot(statement));
             restrictions::check_utility_statement(statement);
+            replica::restrictions::check_utility_statement(statement);
             dependency_changes::record_statement(plan, text);
             history::record_statement(statement, context);
             catalog_changes::record_command(command, context == sys::PROCESS_UTILITY_SUBCOMMAND);
@@ -209,6 +212,7 @@ unsafe extern "C" fn emit_report(report: *mut sys::ErrorData) {
     unsafe {
         if has_agent() {
             error_reports::amend_report(report);
+            replica::restrictions::amend_report(report);
             early_release::delay_log_message(report);
             replication_commands::observe_log_message(report);
         }
@@ -236,6 +240,7 @@ extern "C" fn handle_transaction_event(event: sys::XactEvent, _: *mut c_void) {
     index_prefetch::handle_transaction_event(event);
     replication_commands::enable_slot_messages(event);
     advisory_locks::handle_transaction_event(event);
+    replica::restrictions::limit_autovacuum();
 }
 
 /// PostgreSQL reads the pointer to the next callback before it runs one. So the entry that follows the dispatcher's must not be

@@ -6,6 +6,7 @@
 //!
 //! - No commit is acknowledged or visible before a quorum of log servers has it, whatever the settings or signals.
 //! - A client's request is served only if the writer's lease was valid after the request arrived.
+//! - On a read replica, it is served only after replay has passed a read index from such a writer.
 //! - An I/O path that the shim does not intercept fails; it never reads zeros.
 //!
 //! ```text
@@ -61,6 +62,8 @@ mod promotion_mark;
 mod read_only;
 mod relation_names;
 mod release;
+mod replica;
+mod replica_horizon;
 mod replication_commands;
 mod replies;
 mod reply_filter;

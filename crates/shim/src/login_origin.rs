@@ -70,7 +70,8 @@ pub fn check_login(socket: c_int) {
     }
     let origin = identify_origin(port, socket)
         .unwrap_or_else(|message| raise_error(sys::FATAL, INVALID_AUTHORIZATION, message.to_owned()));
-    if was_standby && !accepts_standby(port, &origin) {
+    // On a replica, the login has waited for a read index.
+    if was_standby && !find_server().is_some_and(|server| server.is_replica()) && !accepts_standby(port, &origin) {
         // The gateway's next attempt then finds a primary.
         if !matches!(origin, LoginOrigin::DirectClient) {
             crate::promotion::try_wait_for_promotion();

@@ -30,6 +30,10 @@ fn find_socket_inode(descriptor: c_int) -> Option<u64> {
     }
 }
 
+pub fn has_created_socket() -> bool {
+    !OUTBOUND_SOCKETS.lock().expect("a panic aborts").is_empty()
+}
+
 /// Runs before each statement. The descriptors stay open for their owners, which see a lost connection.
 pub fn shut_down_revoked_sockets() {
     let mut sockets = OUTBOUND_SOCKETS.lock().expect("a panic aborts");

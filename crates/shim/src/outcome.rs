@@ -16,6 +16,7 @@ const MAX_MARKED_BYTES: usize = 32 << 10;
 thread_local! {
     static HAS_EXECUTED: Cell<bool> = const { Cell::new(false) };
     static MAY_HAVE_COMMITTED: Cell<bool> = const { Cell::new(false) };
+    static BEGAN_MOVABLE: Cell<bool> = const { Cell::new(false) };
 }
 
 /// Must precede the callback of `postgres_fdw`, which commits a write without a local XID.
@@ -33,6 +34,10 @@ pub fn record_execution() {
     HAS_EXECUTED.set(true);
 }
 
+pub fn has_executed() -> bool {
+    HAS_EXECUTED.get()
+}
+
 /// Runs before a commit can take effect.
 pub fn record_commit() {
     MAY_HAVE_COMMITTED.set(true);
@@ -40,6 +45,16 @@ pub fn record_commit() {
 
 pub fn may_have_committed() -> bool {
     MAY_HAVE_COMMITTED.get()
+}
+
+/// `is_movable` tells whether the report describes an idle session that its gateway can move.
+pub fn record_report(is_movable: bool) {
+    BEGAN_MOVABLE.set(is_movable);
+}
+
+/// Tells whether the gateway can restore the state from before the current batch on another server.
+pub fn began_movable() -> bool {
+    BEGAN_MOVABLE.get()
 }
 
 /// Runs at each `ReadyForQuery`.
@@ -57,10 +72,22 @@ pub fn amend_error(body: &[u8], has_cursors: impl FnOnce() -> bool) -> Option<Ve
     if let Some(refusal) = find_server().and_then(|_| encode_refusal(body, has_cursors)) {
         return Some(refusal);
     }
+    if is_repeatable_conflict(body) {
+        return Some(ErrorMark::RefusedUnexecuted.prepend_to(body));
+    }
     let names_internal_statement = || body.windows(INTERNAL_STATEMENT.len()).any(|text| text == INTERNAL_STATEMENT);
     let is_cancelled = has_field(body, b"C57014") || (has_field(body, b"C26000") && names_internal_statement());
     (is_cancelled && !MAY_HAVE_COMMITTED.get() && body.len() <= MAX_MARKED_BYTES)
         .then(|| ErrorMark::CancelledUncommitted.prepend_to(body))
+}
+
+/// A replica that lags cancels even short queries for its replay. Such a batch has had no effect outside the session.
+fn is_repeatable_conflict(body: &[u8]) -> bool {
+    matches!(find_field(body, b"R"), b"ProcessRecoveryConflictInterrupt" | b"CheckRecoveryConflictDeadlock")
+        && find_server().is_some_and(|server| server.is_replica())
+        && began_movable()
+        && !crate::outbound::has_created_socket()
+        && body.len() <= MAX_MARKED_BYTES
 }
 
 /// Parse analysis precedes every hook, and fails here for a table that the connection's next server has. So any error of

@@ -111,6 +111,10 @@ pub fn is_read_only_endpoint() -> bool {
     IS_READ_ONLY.load(Relaxed)
 }
 
+pub fn get_endpoint() -> String {
+    ENDPOINT.lock().expect("a panic aborts").clone()
+}
+
 pub fn has_endpoint() -> bool {
     !ENDPOINT.lock().expect("a panic aborts").is_empty()
 }

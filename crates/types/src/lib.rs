@@ -22,7 +22,8 @@ mod shard;
 mod timestamp;
 
 pub use agent_login::{
-    AGENT_BARRIER_USER, AGENT_LOCKS_USER, AGENT_OVERRIDE_USER, ALLOWED_EXTENSIONS_SETTING, TOKEN_ROLE_SETTING,
+    AGENT_BARRIER_USER, AGENT_HORIZON_USER, AGENT_LOCKS_USER, AGENT_OVERRIDE_USER, ALLOWED_EXTENSIONS_SETTING,
+    TOKEN_ROLE_SETTING,
 };
 pub use catalog_text::CatalogText;
 pub use error::{Error, ErrorKind, Result, ResultExt};

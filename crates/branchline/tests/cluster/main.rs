@@ -59,6 +59,7 @@ mod page_cache;
 mod postgres_suites;
 mod random_sql;
 mod read_only;
+mod replica_servers;
 mod restore;
 mod retention;
 mod rolling_upgrade;

@@ -17,7 +17,9 @@ use std::time::Duration;
 
 use branchline_compute_shared::{AGENT_APPLICATION_NAME, SAVE_SLOTS_SQL};
 use branchline_postgres_format::TIME_BARRIER_NAME;
-use branchline_types::{AGENT_BARRIER_USER, AGENT_OVERRIDE_USER, CatalogText, Error, Result, Secret};
+use branchline_types::{
+    AGENT_BARRIER_USER, AGENT_HORIZON_USER, AGENT_OVERRIDE_USER, CatalogText, Error, Result, Secret,
+};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::UnixStream;
 use tokio::sync::{Mutex, MutexGuard};
@@ -268,6 +270,21 @@ impl AdminSessions {
     /// `statement` must be short, because it uses the shared session.
     pub async fn run_task(&self, statement: &str) -> Result<()> {
         self.get_shared_session().await?.batch_execute(statement).await.map_err(convert_sql_error)
+    }
+
+    /// `query` must be short, and returns one JSON value.
+    pub async fn query_shared_session<T: serde::de::DeserializeOwned>(&self, query: &str) -> Result<T> {
+        query_json(&*self.get_shared_session().await?, query).await
+    }
+
+    /// Returns the connection of an `AGENT_HORIZON_USER`.
+    pub async fn start_horizon_holder(&self) -> Result<UnixStream> {
+        let mut socket = UnixStream::connect(get_socket_path(&self.socket_directory, self.port)).await?;
+        let parameters = [("user", AGENT_HORIZON_USER), ("application_name", AGENT_APPLICATION_NAME)];
+        socket
+            .write_all(&handshake::build_startup_packet(&parameters.map(|(name, text)| (name, text.as_bytes()))))
+            .await?;
+        Ok(socket)
     }
 
     /// Returns the release that the server reported to an earlier session, such as `18.6`.

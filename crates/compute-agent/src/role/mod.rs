@@ -11,7 +11,8 @@
 //! compute to `Primary` without a running server. That compute starts with a takeover of the log, which seals the epoch
 //! and finds the commits of both writers.
 //!
-//! A standing standby never receives a handover. etcd makes it `Primary`, and it is promoted after its own takeover.
+//! A standing standby or a read replica never receives a handover. etcd makes it `Primary`, and it is promoted after its
+//! own takeover.
 
 #[cfg(test)]
 mod model;
@@ -31,6 +32,9 @@ pub enum Assignment {
 impl Assignment {
     pub fn from_record(record: Option<&ComputeRecord>, id: ComputeId) -> Self {
         let Some(record) = record else { return Self::Stopped };
+        if record.iterate_replicas().any(|replica| replica.spec.id == id) {
+            return Self::Standby;
+        }
         let replacement = record.get_replacement().map(|replacement| replacement.spec.id);
         Self::from_ids(record.get_primary().id, replacement, record.get_standby().map(|standby| standby.id), id)
     }

@@ -14,20 +14,18 @@ use bytes::Bytes;
 use rustix::process::Signal;
 use tokio::time::timeout;
 
-use super::feed::WalTail;
+use super::feed::{INTERRUPTED_DROP_SQL, WalTail};
 use super::promotion::end_recovery;
 use super::server::Standby;
-use crate::admin::convert_sql_error;
+use crate::admin::query_json;
 use crate::duties::RoutePolicy;
 use crate::owner_role::StartLoginCheck;
 use crate::primary::{Primary, prepare_for_clients};
 use crate::records::Records;
+use crate::server_factory::StandbyKind;
 use crate::settings::write_login_rules;
 use crate::stopwatch::Stopwatch;
 use crate::writer::WalWriter;
-
-/// Only an ordinary start undoes a `DROP DATABASE` that did not commit.
-const INTERRUPTED_DROP_SQL: &str = "SELECT FROM pg_database WHERE datconnlimit = -2";
 
 impl Standby {
     /// etcd must name `compute` as the primary.
@@ -58,9 +56,12 @@ impl Standby {
             tokio::try_join!(load_policy, feed.wait_for_replay(end.lsn))?.0.apply_to_server(&server.shared)?;
             // Replay can have ended the session that the standby opened at its start.
             let session = server.admin.open_session().await?;
-            let drops = session.query_typed(INTERRUPTED_DROP_SQL, &[]).await.map_err(convert_sql_error)?;
-            if !drops.is_empty() || !self.has_left_first_page() {
+            if query_json(&session, INTERRUPTED_DROP_SQL).await? || !self.has_left_first_page() {
                 return Err(Error::unavailable("the log ends in a DROP DATABASE, or in the standby's first WAL page"));
+            }
+            let lacks_timeline = self.kind != StandbyKind::Standing && server.wal_service.has_archiver();
+            if lacks_timeline || feed.get_progress().has_unlogged_snapshot {
+                return Err(Error::unavailable("a replica has no timeline for an archiver, and no unlogged relations"));
             }
             tracing::debug!(target: "swap_step", step = "failover_promotion");
             end_recovery(server, feed, &writer, &session, end, &mut stopwatch).await?;

@@ -7,27 +7,37 @@
 use std::collections::HashSet;
 use std::os::unix::fs::FileExt;
 use std::sync::Arc;
+use std::time::Duration;
 
 use branchline_compute_shared::{ReadClass, SharedServer, SlotLog};
-use branchline_log::{Subscription, WalBatch};
 use branchline_page_protocol::decode_file_change;
-use branchline_postgres_format::{ControlFile, Event, Record, ResourceManager, WalDecoder};
+use branchline_postgres_format::{
+    ControlFile, Event, Record, ResourceManager, ServerParameters, TimelineHistory, WalDecoder,
+};
 use branchline_types::{Error, Key, LogPosition, Lsn, Result};
 use bytes::Bytes;
-use futures::FutureExt;
 use tokio::net::UnixListener;
 use tokio::runtime::Handle;
 use tokio::sync::watch;
+use tokio::time::timeout;
 use tokio_util::sync::{CancellationToken, DropGuard};
 use tokio_util::task::AbortOnDropHandle;
 
-use super::replication::{SystemDescription, WalSender, accept_walreceiver};
+use super::replication::{ReplyReader, SystemDescription, WalSender, accept_walreceiver};
+use super::wal_source::WalSource;
+use crate::admin::AdminSessions;
+use crate::archiving::format_history_path;
 use crate::directory::{ServerDirectory, format_segment_path, get_socket_path};
+use crate::server_factory::StandbyKind;
 use crate::settings::AUTO_CONFIGURATION_PATH;
+use crate::unlogged::SNAPSHOT_PATH;
 
 /// Names the feed's socket, beside the server's own.
 pub const FEED_PORT: u16 = 1;
-const MAX_BATCH_BYTES: usize = 2 << 20;
+/// Only an ordinary start undoes a `DROP DATABASE` that did not commit.
+pub const INTERRUPTED_DROP_SQL: &str = "SELECT to_json(EXISTS (SELECT FROM pg_database WHERE datconnlimit = -2))";
+/// The query can wait for the catalog lock of a crashed transaction, which only further replay releases.
+const DROP_CHECK_TIMEOUT: Duration = Duration::from_secs(2);
 /// Bounds the WAL that is sent but not replayed.
 const MAX_UNREPLAYED_BYTES: u64 = 16 << 20;
 /// A window is a range of WAL whose pages are loaded once. At most two are unreplayed, and each touches about this
@@ -40,17 +50,21 @@ pub struct FeedProgress {
     pub replay_lsn: Lsn,
     /// `ALTER SYSTEM` ran on the primary after the standby's start.
     pub has_new_configuration: bool,
+    /// The log ends with a clean stop that has saved unlogged relations.
+    pub has_unlogged_snapshot: bool,
+    /// Zero until a primary starts with other values.
+    pub primary_parameters: ServerParameters,
     pub failure: Option<Error>,
 }
 
 pub struct FeedSource {
-    pub subscription: Subscription<WalBatch>,
+    pub wal: WalSource,
     pub control: ControlFile,
     pub start: LogPosition,
     pub shared: Arc<SharedServer>,
     pub directory: Arc<ServerDirectory>,
-    /// The feed fails where the primary stops or another one starts.
-    pub follows_one_primary: bool,
+    pub admin: Arc<AdminSessions>,
+    pub kind: StandbyKind,
 }
 
 /// The end of the predecessor's WAL.
@@ -109,6 +123,11 @@ impl WalFeed {
         self.progress.borrow().clone()
     }
 
+    /// Tells whether `ALTER SYSTEM` has run since the last call.
+    pub fn take_configuration_change(&self) -> bool {
+        self.progress.send_if_modified(|progress| std::mem::take(&mut progress.has_new_configuration))
+    }
+
     /// It has no timeout.
     pub async fn wait_for_replay(&self, lsn: Lsn) -> Result<()> {
         wait_for_replay(&self.progress, lsn).await
@@ -134,21 +153,7 @@ async fn run_feed(
     mut tail: watch::Receiver<Option<WalTail>>,
     progress: &watch::Sender<FeedProgress>,
 ) -> Result<()> {
-    let system_identifier = source.control.system_identifier;
-    let timeline = source.control.checkpoint.timeline;
-    let system = SystemDescription { system_identifier, timeline, head_lsn: source.start.lsn };
-    let (requested_lsn, mut sender, mut replies) = accept_walreceiver(listener.accept().await?.0, &system).await?;
-    let reply_progress = progress.clone();
-    let _reply_reader = AbortOnDropHandle::new(tokio::spawn(async move {
-        loop {
-            match replies.receive_replay_lsn().await {
-                Ok(lsn) => reply_progress.send_modify(|progress| progress.replay_lsn = progress.replay_lsn.max(lsn)),
-                Err(error) => return report_failure(&reply_progress, error),
-            }
-        }
-    }));
-    send_segment_prefix(&source, requested_lsn, &mut sender).await?;
-
+    let mut stream = WalStream::accept(listener, &source, progress).await?;
     let mut loader = source.shared.create_page_loader(ReadClass::Demand);
     let mut decoder = WalDecoder::resume_at(source.start, source.control.segment_size);
     let cache_pages = source.shared.get_statistics().capacity_pages as usize;
@@ -163,7 +168,7 @@ async fn run_feed(
         let wal = tokio::select! {
             biased;
             Ok(tail) = tail.wait_for(|tail| get_remainder(tail).is_some()) => get_remainder(&tail).unwrap_or_default(),
-            wal = receive_wal(&mut source.subscription) => wal?,
+            wal = source.wal.receive_wal(start_lsn) => wal?,
         };
         if tail.borrow().as_ref().is_some_and(|tail| start_lsn >= tail.end_lsn) {
             return std::future::pending().await;
@@ -172,11 +177,18 @@ async fn run_feed(
         let mut sent_length = 0;
         while sent_length < wal.len() {
             let mut window_end = None;
+            let mut primary_change = None;
+            let mut decoded_lsn = decoder.get_position().lsn;
             keys.clear();
             while window_end.is_none()
                 && let Some(record) = decoder.decode_record(&mut input)?
             {
-                check_primary_change(&record, &source)?;
+                primary_change = detect_primary_change(&record, source.kind, progress)?;
+                if primary_change.is_some() {
+                    window_end = Some(decoded_lsn);
+                    break;
+                }
+                decoded_lsn = record.end_lsn;
                 apply_file_change(&record, &source, progress)?;
                 for block in record.iterate_blocks() {
                     let key = Key::for_page(block.file, block.block);
@@ -188,8 +200,15 @@ async fn run_feed(
             }
             loader.load_pages(&keys)?;
             let end_offset = window_end.map_or(wal.len(), |end| wal.len().min((end - start_lsn) as usize));
-            sender.send_wal(start_lsn + sent_length as u64, &wal[sent_length..end_offset]).await?;
+            stream.sender.send_wal(start_lsn + sent_length as u64, &wal[sent_length..end_offset]).await?;
             sent_length = end_offset;
+            if let Some(change) = primary_change {
+                wait_for_replay(progress, decoded_lsn).await?;
+                match change {
+                    PrimaryChange::Restart => check_interrupted_drop(&source.admin).await?,
+                    PrimaryChange::Promotion { timeline } => stream.switch_timeline(timeline, decoded_lsn).await?,
+                }
+            }
             if let Some(window_end) = window_end {
                 wait_for_replay(progress, std::mem::replace(&mut window_start, window_end)).await?;
                 window_keys.clear();
@@ -198,39 +217,123 @@ async fn run_feed(
     }
 }
 
-async fn receive_wal(subscription: &mut Subscription<WalBatch>) -> Result<Bytes> {
-    let mut wal = subscription.receive_batch().await?.bytes.to_vec();
-    while wal.len() < MAX_BATCH_BYTES
-        && let Some(batch) = subscription.receive_batch().now_or_never()
-    {
-        wal.extend_from_slice(&batch?.bytes);
-    }
-    Ok(wal.into())
+/// A record at which another server continues the log.
+enum PrimaryChange {
+    Restart,
+    Promotion { timeline: u32 },
 }
 
-/// A walreceiver starts at the beginning of a segment. It gets its own bytes back, up to the standby's start.
-async fn send_segment_prefix(source: &FeedSource, requested_lsn: Lsn, sender: &mut WalSender) -> Result<()> {
-    let segment_size = source.control.segment_size;
-    let start_lsn = source.start.lsn;
-    if requested_lsn != segment_size.get_segment_start(start_lsn) {
-        return Err(Error::internal(format!("the standby started at {start_lsn} but requested {requested_lsn}")));
+/// Returns the change that a replica must prepare for before it gets `record`.
+fn detect_primary_change(
+    record: &Record,
+    kind: StandbyKind,
+    progress: &watch::Sender<FeedProgress>,
+) -> Result<Option<PrimaryChange>> {
+    if kind == StandbyKind::Replacement || record.header.resource_manager != ResourceManager::XLOG {
+        return Ok(None);
     }
-    let mut prefix = vec![0; (start_lsn - requested_lsn) as usize];
-    if !prefix.is_empty() {
-        source.directory.open_file(&format_segment_path(&source.control, start_lsn))?.read_exact_at(&mut prefix, 0)?;
-    }
-    sender.send_wal(requested_lsn, &prefix).await
-}
-
-/// Such a change can switch timelines, save unlogged relations or undo a `DROP DATABASE`, which replay would all miss.
-fn check_primary_change(record: &Record, source: &FeedSource) -> Result<()> {
-    if source.follows_one_primary
-        && record.header.resource_manager == ResourceManager::XLOG
-        && let Event::Checkpoint { is_shutdown: true, .. } | Event::EndOfRecovery { .. } = record.decode_event()?
-    {
+    let change = match record.decode_event()? {
+        Event::Checkpoint { is_shutdown: true, .. } => PrimaryChange::Restart,
+        Event::EndOfRecovery { timeline, .. } => PrimaryChange::Promotion { timeline },
+        Event::ParameterChange(parameters) => {
+            progress.send_modify(|progress| progress.primary_parameters = parameters);
+            return Ok(None);
+        }
+        _ => return Ok(None),
+    };
+    // The timeline that it has reserved for its promotion can be outdated now.
+    if kind == StandbyKind::Standing {
         return Err(Error::unavailable(format!("the primary stopped or changed at {}", record.end_lsn)));
     }
-    Ok(())
+    progress.send_modify(|progress| progress.has_unlogged_snapshot = false);
+    Ok(Some(change))
+}
+
+/// At a restart, storage undoes a `DROP DATABASE` that did not commit, with no record that replay could apply.
+async fn check_interrupted_drop(admin: &AdminSessions) -> Result<()> {
+    match timeout(DROP_CHECK_TIMEOUT, admin.query_shared_session(INTERRUPTED_DROP_SQL)).await {
+        Ok(Ok(false)) => Ok(()),
+        _ => Err(Error::unavailable("the primary may have restarted during a DROP DATABASE")),
+    }
+}
+
+/// The connection of the standby's walreceiver.
+struct WalStream {
+    /// With the timeline that is being sent.
+    control: ControlFile,
+    directory: Arc<ServerDirectory>,
+    progress: watch::Sender<FeedProgress>,
+    sender: WalSender,
+    reply_task: AbortOnDropHandle<Result<ReplyReader>>,
+}
+
+/// The task returns `replies` at the end of the timeline.
+fn spawn_reply_task(
+    mut replies: ReplyReader,
+    progress: watch::Sender<FeedProgress>,
+) -> AbortOnDropHandle<Result<ReplyReader>> {
+    AbortOnDropHandle::new(tokio::spawn(async move {
+        let report_error = |error: &Error| report_failure(&progress, error.clone());
+        while let Some(lsn) = replies.receive_replay_lsn().await.inspect_err(report_error)? {
+            progress.send_modify(|progress| progress.replay_lsn = progress.replay_lsn.max(lsn));
+        }
+        Ok(replies)
+    }))
+}
+
+impl WalStream {
+    async fn accept(
+        listener: UnixListener,
+        source: &FeedSource,
+        progress: &watch::Sender<FeedProgress>,
+    ) -> Result<Self> {
+        let (control, head_lsn) = (source.control.clone(), source.start.lsn);
+        let (system_identifier, timeline) = (control.system_identifier, control.checkpoint.timeline);
+        let system = SystemDescription { system_identifier, timeline, head_lsn };
+        let (requested_lsn, sender, replies) = accept_walreceiver(listener.accept().await?.0, &system).await?;
+        let reply_task = spawn_reply_task(replies, progress.clone());
+        let mut stream =
+            Self { control, directory: source.directory.clone(), progress: progress.clone(), sender, reply_task };
+        let prefix = stream.read_segment_prefix(requested_lsn, head_lsn)?;
+        stream.sender.send_wal(requested_lsn, &prefix).await?;
+        Ok(stream)
+    }
+
+    /// Call it when all WAL before `switch_lsn` is sent. The walreceiver and the server's sessions keep running.
+    async fn switch_timeline(&mut self, timeline: u32, switch_lsn: Lsn) -> Result<()> {
+        let previous_timeline = self.control.checkpoint.timeline;
+        let contents = self.directory.read_file_if_present(&format_history_path(previous_timeline))?;
+        let mut history = TimelineHistory::parse_file(&contents.unwrap_or_default())?;
+        history.add_entry(previous_timeline, switch_lsn);
+        // PostgreSQL finds the latest timeline only through consecutive numbers, and other branches can hold some.
+        for number in (previous_timeline + 1..=timeline).rev() {
+            let contents = history.derive_history(timeline, number).encode_file();
+            self.directory.replace_file(&format_history_path(number), &contents)?;
+        }
+        self.sender.end_timeline().await?;
+        let mut replies = (&mut self.reply_task).await.map_err(Error::internal)??;
+        let system_identifier = self.control.system_identifier;
+        let system = SystemDescription { system_identifier, timeline, head_lsn: switch_lsn };
+        let requested_lsn = self.sender.begin_timeline(&mut replies, &system).await?;
+        self.reply_task = spawn_reply_task(replies, self.progress.clone());
+        let prefix = self.read_segment_prefix(requested_lsn, switch_lsn)?;
+        self.control.checkpoint.timeline = timeline;
+        self.sender.send_wal(requested_lsn, &prefix).await
+    }
+
+    /// A walreceiver starts at the beginning of a segment. It gets its own bytes back, up to `end_lsn`.
+    fn read_segment_prefix(&self, requested_lsn: Lsn, end_lsn: Lsn) -> Result<Vec<u8>> {
+        if requested_lsn != self.control.segment_size.get_segment_start(end_lsn) {
+            return Err(Error::internal(format!(
+                "the standby's WAL ends at {end_lsn}, but it requested {requested_lsn}"
+            )));
+        }
+        let mut prefix = vec![0; (end_lsn - requested_lsn) as usize];
+        if !prefix.is_empty() {
+            self.directory.open_file(&format_segment_path(&self.control, end_lsn))?.read_exact_at(&mut prefix, 0)?;
+        }
+        Ok(prefix)
+    }
 }
 
 /// PostgreSQL's replay ignores the records that version small files.
@@ -243,6 +346,8 @@ fn apply_file_change(record: &Record, source: &FeedSource, progress: &watch::Sen
     if change.path == AUTO_CONFIGURATION_PATH {
         source.directory.replace_file(change.path, contents.unwrap_or_default())?;
         progress.send_modify(|progress| progress.has_new_configuration = true);
+    } else if change.path == SNAPSHOT_PATH {
+        progress.send_modify(|progress| progress.has_unlogged_snapshot = true);
     } else if let Some(change) = SlotLog(source.shared.get_routing()?.branch).decode_change(change.path, contents) {
         crate::slots::stage_change(&source.directory, change)?;
     }

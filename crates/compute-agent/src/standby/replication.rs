@@ -59,17 +59,26 @@ pub async fn accept_walreceiver(
     socket: UnixStream,
     system: &SystemDescription,
 ) -> Result<(Lsn, WalSender, ReplyReader)> {
-    let (reader, mut writer) = socket.into_split();
+    let (reader, writer) = socket.into_split();
     let mut reader = BufReader::new(reader);
     read_message_body(&mut reader).await?;
     let mut output = Vec::new();
     append_message(&mut output, b'R', &[&[0; 4]]);
     append_message(&mut output, b'S', &[b"server_version\0", b"18\0"]);
+    let mut sender = WalSender { writer, output };
+    Ok((answer_commands(&mut reader, &mut sender, system).await?, sender, ReplyReader(reader)))
+}
+
+async fn answer_commands(
+    reader: &mut BufReader<OwnedReadHalf>,
+    WalSender { writer, output }: &mut WalSender,
+    system: &SystemDescription,
+) -> Result<Lsn> {
     loop {
-        append_message(&mut output, b'Z', &[b"I"]);
-        writer.write_all(&std::mem::take(&mut output)).await?;
+        append_message(output, b'Z', &[b"I"]);
+        writer.write_all(&std::mem::take(output)).await?;
         let tag = reader.read_u8().await?;
-        let body = read_message_body(&mut reader).await?;
+        let body = read_message_body(reader).await?;
         let command = String::from_utf8_lossy(&body);
         match command.split([' ', '\0']).collect::<Vec<_>>()[..] {
             ["IDENTIFY_SYSTEM", ..] if tag == b'Q' => {
@@ -79,12 +88,12 @@ pub async fn accept_walreceiver(
                     ("xlogpos", system.head_lsn.to_string()),
                     ("dbname", String::new()),
                 ];
-                append_single_row(&mut output, &columns);
+                append_single_row(output, &columns);
             }
             ["START_REPLICATION", lsn, ..] if tag == b'Q' => {
-                append_message(&mut output, b'W', &[&[0; 3]]);
-                writer.write_all(&output).await?;
-                return Ok((lsn.parse()?, WalSender { writer, output }, ReplyReader(reader)));
+                append_message(output, b'W', &[&[0; 3]]);
+                writer.write_all(output).await?;
+                return lsn.parse();
             }
             _ => return Err(Error::invalid_input(format!("the walreceiver sent the unexpected command {command:?}"))),
         }
@@ -112,21 +121,41 @@ impl WalSender {
         }
         Ok(self.writer.write_all(&self.output).await?)
     }
+
+    /// The walreceiver's replies then end.
+    pub async fn end_timeline(&mut self) -> Result<()> {
+        self.output.clear();
+        append_message(&mut self.output, b'c', &[]);
+        Ok(self.writer.write_all(&self.output).await?)
+    }
+
+    /// Continues after `end_timeline` with the timeline of `system`. Returns the LSN that the walreceiver requested.
+    pub async fn begin_timeline(&mut self, replies: &mut ReplyReader, system: &SystemDescription) -> Result<Lsn> {
+        self.output.clear();
+        let columns = [("next_tli", system.timeline.to_string()), ("next_tli_startpos", system.head_lsn.to_string())];
+        append_single_row(&mut self.output, &columns);
+        append_message(&mut self.output, b'C', &[b"START_REPLICATION\0"]);
+        answer_commands(&mut replies.0, self, system).await
+    }
 }
 
 pub struct ReplyReader(BufReader<OwnedReadHalf>);
 
 impl ReplyReader {
     /// Returns the next reported replay LSN. A standby reports after each flush, and whenever replay runs out of WAL.
-    pub async fn receive_replay_lsn(&mut self) -> Result<Lsn> {
+    /// Returns `None` at the end of a timeline.
+    pub async fn receive_replay_lsn(&mut self) -> Result<Option<Lsn>> {
         loop {
             let tag = self.0.read_u8().await?;
             let body = read_message_body(&mut self.0).await?;
+            if tag == b'c' {
+                return Ok(None);
+            }
             // The written and flushed LSNs come first.
             if let (b'd', [b'r', positions @ ..]) = (tag, &body[..])
                 && let Some(mut replayed) = positions.get(16..24)
             {
-                return Ok(Lsn(replayed.get_u64()));
+                return Ok(Some(Lsn(replayed.get_u64())));
             }
         }
     }

@@ -1,5 +1,6 @@
 //! The start of a standby, and the measurement of its lag.
 
+use std::sync::OnceLock;
 use std::time::{Duration, Instant};
 
 use branchline_compute_shared::LOAD_STATUS_FILES_SQL;
@@ -8,15 +9,18 @@ use branchline_metadata::records::{ComputeState, Incarnation, ReaderPinRecord};
 use branchline_postgres_format::{ServerParameters, build_standby_start};
 use branchline_rpc::calls::agent::StandbyStatus;
 use branchline_types::{BranchId, Error, Lsn, PAGE_SIZE, Result};
+use parking_lot::Mutex;
+use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
 use super::feed::{FEED_PORT, FeedSource, WalFeed};
+use super::wal_source::{PushedWal, WalSource};
 use crate::admin::FIRST_NORMAL_OID;
 use crate::confinement::DATA_DIRECTORY_ALIAS;
 use crate::directory::SOCKET_DIRECTORY;
 use crate::retirement::record_reader_pin;
 use crate::server::Server;
-use crate::server_factory::{ServerFactory, ServerSpec, StartPoint};
+use crate::server_factory::{ServerFactory, ServerSpec, StandbyKind, StartPoint};
 use crate::settings::write_login_rules;
 use crate::writer::PreparedWalWriter;
 
@@ -54,6 +58,15 @@ const STANDBY_SETTINGS: [(&str, &str); 17] = [
     ("wal_receiver_create_temp_slot", "off"),
 ];
 
+/// They override `STANDBY_SETTINGS`.
+const REPLICA_SETTINGS: [(&str, &str); 3] = [
+    ("recovery_target_timeline", "latest"),
+    // Every new request waits while replay waits for a conflicting reader.
+    ("max_standby_streaming_delay", "100ms"),
+    // This one applies to the last records before a timeline switch.
+    ("max_standby_archive_delay", "100ms"),
+];
+
 /// A former head of the log, and when it was reported.
 pub(super) struct LagMarker {
     lsn: Lsn,
@@ -87,11 +100,14 @@ pub struct Standby {
     writer_connected_at: Instant,
     started_at: Instant,
     /// From the start until the cache was warm, which is what a restart would cost.
-    pub(super) warming_time: Option<Duration>,
+    pub(super) warming_time: OnceLock<Duration>,
     pub(super) start_lsn: Lsn,
     /// Of the log at `start_lsn`, or an earlier one.
     pub(super) incarnation: Incarnation,
-    pub(super) lag_marker: LagMarker,
+    pub(super) lag_marker: Mutex<LagMarker>,
+    pub(super) kind: StandbyKind,
+    /// Only a replica gets any.
+    pub(super) pushed_wal: watch::Sender<PushedWal>,
 }
 
 /// Also returns the server's capacities.
@@ -120,7 +136,7 @@ async fn open_session_during_replay(server: &Server, feed: &WalFeed) -> Result<(
 
 impl Standby {
     /// Starts at the log's current head. Warming continues in the background.
-    pub async fn start(factory: &ServerFactory, spec: &ServerSpec, is_standing: bool) -> Result<Self> {
+    pub async fn start(factory: &ServerFactory, spec: &ServerSpec, kind: StandbyKind) -> Result<Self> {
         let started_at = Instant::now();
         let cluster = &factory.cluster;
         let incarnation = cluster.log.get_incarnation(spec.branch);
@@ -142,16 +158,22 @@ impl Standby {
         let files = build_standby_start(&control, start, &state.list_running_xids()?, &state.cluster.standby_locks)?;
         let has_catalog_lock = state.cluster.standby_locks.iter().any(|lock| lock.relation < FIRST_NORMAL_OID);
 
-        let start_point =
-            StartPoint { state, start_files: files, state_lsn: start.lsn, read_lsn: start.lsn, is_standby: true };
+        let start_point = StartPoint {
+            state,
+            start_files: files,
+            state_lsn: start.lsn,
+            read_lsn: start.lsn,
+            standby_kind: Some(kind),
+        };
         let prepared = factory.prepare_server(spec, start_point).await?;
-        if is_standing {
+        if kind == StandbyKind::Standing {
             // It can have the port of an earlier primary, whose former clients would read stale data.
             write_login_rules(&prepared.directory, false)?;
         }
         let listener = WalFeed::bind_listener(&prepared.directory)?;
         let source = format!("host={DATA_DIRECTORY_ALIAS}/{SOCKET_DIRECTORY} port={FEED_PORT} user=standby");
-        let settings = [&STANDBY_SETTINGS[..], &[("primary_conninfo", &source)]].concat();
+        let overrides: &[_] = if matches!(kind, StandbyKind::Replica { .. }) { &REPLICA_SETTINGS } else { &[] };
+        let settings = [&STANDBY_SETTINGS[..], overrides, &[("primary_conninfo", &source)]].concat();
         let server = prepared.start_postgres(&settings).await?;
         // Replay would end a starting session that conflicts with it, so the feed starts last if it can. But a login can
         // wait for a catalog's lock, which only replay releases.
@@ -159,14 +181,13 @@ impl Standby {
         let writer = PreparedWalWriter::connect(&cluster.log, spec.branch).await?;
         let shared = server.shared.clone();
         let directory = server.directory.clone();
-        let subscription = cluster.log.subscribe_wal(spec.branch, start.lsn);
-        if subscription.get_incarnation() != incarnation {
+        if cluster.log.get_incarnation(spec.branch) != incarnation {
             return Err(Error::unavailable("a forced recovery changed the log while the standby was starting"));
         }
-        let feed = WalFeed::start(
-            listener,
-            FeedSource { subscription, control, start, shared, directory, follows_one_primary: is_standing },
-        )?;
+        let pushed_wal = watch::Sender::default();
+        let wal = WalSource::new(cluster.log.clone(), spec.branch, incarnation, pushed_wal.subscribe());
+        let admin = server.admin.clone();
+        let feed = WalFeed::start(listener, FeedSource { wal, control, start, shared, directory, admin, kind })?;
         let (session, capacities) = match early_session {
             Some(session) => session,
             None => open_session_during_replay(&server, &feed).await?,
@@ -182,18 +203,20 @@ impl Standby {
             capacities,
             writer_connected_at: Instant::now(),
             started_at,
-            warming_time: None,
+            warming_time: OnceLock::new(),
             start_lsn: start.lsn,
             incarnation,
-            lag_marker: LagMarker::new(start.lsn),
+            lag_marker: Mutex::new(LagMarker::new(start.lsn)),
+            kind,
+            pushed_wal,
         })
     }
 
     /// Tells whether a new start at the log's head would be current sooner than this server. That bounds the lag when
     /// the primary's backends together write faster than one process can replay.
     pub fn has_fallen_behind(&self) -> bool {
-        let lag = self.lag_marker.get_lag(self.feed.get_progress().replay_lsn);
-        self.warming_time.is_some_and(|warming_time| lag > MIN_RESTART_LAG.max(2 * warming_time))
+        let lag = self.lag_marker.lock().get_lag(self.feed.get_progress().replay_lsn);
+        self.warming_time.get().is_some_and(|&warming_time| lag > MIN_RESTART_LAG.max(2 * warming_time))
     }
 
     /// The first WAL page is partly fabricated. After a promotion in it, WAL senders would read it from the WAL buffers.
@@ -201,10 +224,10 @@ impl Standby {
         self.feed.get_progress().replay_lsn.0 >= self.start_lsn.0.next_multiple_of(PAGE_SIZE as u64)
     }
 
-    pub(super) fn observe_head(&mut self, head_lsn: Lsn) {
-        self.lag_marker.observe_head(self.feed.get_progress().replay_lsn, head_lsn);
+    pub(super) fn observe_head(&self, head_lsn: Lsn) {
+        self.lag_marker.lock().observe_head(self.feed.get_progress().replay_lsn, head_lsn);
         if self.server.warmer.get_progress().is_complete {
-            self.warming_time.get_or_insert(self.started_at.elapsed());
+            self.warming_time.get_or_init(|| self.started_at.elapsed());
         }
     }
 

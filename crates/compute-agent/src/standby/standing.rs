@@ -5,30 +5,26 @@
 
 use std::convert::Infallible;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use branchline_compute_shared::SharedServer;
 use branchline_local_versions::LocalVersions;
-use branchline_metadata::Transaction;
-use branchline_metadata::records::{ComputeState, ReaderPinRecord};
 use branchline_page_protocol::MAX_BATCH_PAGES;
-use branchline_rpc::calls::agent::{FillWalPage, GetCommittedLsn};
-use branchline_rpc::calls::swap_timeouts::CALL_TIMEOUT;
-use branchline_types::{Error, Key, Lsn, Result};
+use branchline_rpc::calls::agent::GetCommittedLsn;
+use branchline_types::{Error, Key, Result};
 use futures::FutureExt;
 use tokio::time::{sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
 
+use super::maintenance::{Restarts, advance_reader_pin, leave_first_page};
 use super::server::{LagMarker, Standby};
 use crate::blocking::run_blocking;
-use crate::server_factory::{ServerFactory, ServerSpec};
+use crate::server_factory::{ServerFactory, ServerSpec, StandbyKind};
 use crate::status::StatusPublisher;
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(500);
-const PIN_INTERVAL: Duration = Duration::from_secs(5);
 /// A standby or its versions count as current with up to this lag. A failover waits about as long for the lease.
 const MAX_READY_LAG: Duration = Duration::from_secs(3);
-const MAX_RESTART_DELAY: Duration = Duration::from_secs(10);
 
 pub struct StandingStandby<'a> {
     pub factory: &'a ServerFactory,
@@ -43,66 +39,45 @@ impl StandingStandby<'_> {
         let Self { factory, spec, status, .. } = *self;
         // The hot set then crosses the network only once.
         self.versions.progress.clone().wait_for(|progress| progress.hot_keys.is_some()).await.map(drop).ok();
-        let mut restart_delay = Duration::ZERO;
+        let mut restarts = Restarts::new(factory, spec, StandbyKind::Standing, status);
         loop {
-            factory.cluster.wait_for_committed_lsn(spec.branch).await;
-            let start_time = Instant::now();
             let cache_bytes = factory.cluster.records.get_cache_bytes(spec.branch);
-            match spec.ignored_settings.retry_start(|| Standby::start(factory, spec, true)).await {
-                Ok(standby) => {
-                    status.set_state(standby.build_state(false));
-                    let Err(reason) = self.follow_primary(slot.insert(standby), cache_bytes).await;
-                    tracing::info!(%reason, "restarting the standby");
-                    status.set_state(ComputeState::Starting);
-                    slot.take().expect("it was just inserted").stop_server().await;
-                }
-                Err(error) => {
-                    tracing::warn!(%error, "the standby failed to start");
-                    status.set_state(ComputeState::Failed { message: error.message });
-                }
-            }
-            restart_delay = match start_time.elapsed() > MAX_RESTART_DELAY {
-                true => Duration::ZERO,
-                false => (restart_delay * 2).clamp(CHECK_INTERVAL, MAX_RESTART_DELAY),
+            let standby = restarts.start_server(slot).await;
+            status.set_state(standby.build_state(false));
+            let Err(reason) = tokio::select! {
+                result = self.follow_primary(standby, cache_bytes) => result,
+                (never, ()) = futures::future::join(
+                    advance_reader_pin(&factory.cluster.records.metadata, spec, standby),
+                    leave_first_page(&factory.cluster, spec.branch, standby),
+                ) => match never {},
             };
-            sleep(restart_delay).await;
+            restarts.stop_server(slot, reason).await;
         }
     }
 
     /// Returns the reason for a restart. `cache_bytes` is the size that `standby` started with.
-    async fn follow_primary(&self, standby: &mut Standby, cache_bytes: Option<u64>) -> Result<Infallible> {
+    async fn follow_primary(&self, standby: &Standby, cache_bytes: Option<u64>) -> Result<Infallible> {
         let cluster = &self.factory.cluster;
         let branch = self.spec.branch;
         let refresh = refresh_cache(self.versions.clone(), standby.server.shared.clone());
         let warming = standby.server.warmer.wait_until_complete();
         let _refresh_task = AbortOnDropHandle::new(tokio::spawn(warming.then(|()| refresh)));
         let mut version_lag = LagMarker::new(standby.start_lsn);
-        let mut next_pin = (standby.start_lsn, Instant::now());
-        let mut pinned_lsn = standby.start_lsn;
         // A restart on the primary's host is slower than a failover, but can keep those settings.
         let has_all_settings = crate::ignored_settings::list_missing_settings(&standby.server)?.is_empty();
         loop {
             let replay_lsn = standby.feed.get_progress().replay_lsn;
             // Page servers then read at this LSN, instead of at each page's last write, which cleanup may have passed.
             standby.server.shared.set_committed_lsn(replay_lsn);
-            if next_pin.1.elapsed() > PIN_INTERVAL {
-                // The pin trails by one interval, for the reads in flight.
-                let (lsn, _) = std::mem::replace(&mut next_pin, (replay_lsn, Instant::now()));
-                if lsn > pinned_lsn && self.advance_pin(lsn).await {
-                    pinned_lsn = lsn;
-                }
-            }
-            if !standby.has_left_first_page() {
-                cluster.call_primary(branch, &FillWalPage { branch }).await.ok();
-            }
             let progress = self.versions.progress.borrow().clone();
             if let Ok(head_lsn) = cluster.call_primary(branch, &GetCommittedLsn { branch }).await {
                 standby.observe_head(head_lsn);
                 version_lag.observe_head(progress.ingested_lsn, head_lsn);
             }
             self.check_server(standby, cache_bytes)?;
-            let is_warm = standby.warming_time.is_some() && !standby.server.poll_huge_pages(0);
-            let is_current = standby.has_left_first_page() && standby.lag_marker.get_lag(replay_lsn) < MAX_READY_LAG;
+            let is_warm = standby.warming_time.get().is_some() && !standby.server.poll_huge_pages(0);
+            let is_current =
+                standby.has_left_first_page() && standby.lag_marker.lock().get_lag(replay_lsn) < MAX_READY_LAG;
             let hot_keys = progress.hot_keys.filter(|_| version_lag.get_lag(progress.ingested_lsn) < MAX_READY_LAG);
             let is_ready = is_warm && is_current && has_all_settings;
             self.status.update_cache(|cache| cache.hot_page_count = hot_keys.map_or(0, |keys| keys.len() as u64));
@@ -127,15 +102,6 @@ impl StandingStandby<'_> {
         } else {
             return Ok(());
         }))
-    }
-
-    /// Raising a pin needs no check of the horizon. Returns false if it failed.
-    async fn advance_pin(&self, lsn: Lsn) -> bool {
-        let pin = ReaderPinRecord { branch: self.spec.branch, holder: self.spec.compute.id, lsn };
-        let transaction =
-            Transaction::new().require_present::<ReaderPinRecord>(&(pin.branch, pin.holder)).put_record(&pin);
-        let commit = self.factory.cluster.records.metadata.commit_transaction(transaction);
-        matches!(timeout(CALL_TIMEOUT, commit).await, Ok(Ok(Some(_))))
     }
 }
 

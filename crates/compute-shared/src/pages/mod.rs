@@ -58,6 +58,9 @@ pub trait Backend {
     fn get_wal_position(&self) -> Lsn;
     /// Returns once the log is committed up to `lsn`, which is a result of [`Self::get_wal_position`].
     fn flush_wal(&self, lsn: Lsn);
+
+    /// Returns once a replica may show this process its pages at `lsn`.
+    fn wait_for_replay(&self, lsn: Lsn) -> Result<()>;
     /// May return true for a finished transaction, and never returns false for a running one.
     fn is_xid_running(&self, xid: Xid) -> bool;
     /// Returns whether a read that is waiting for an unavailable page server should fail.
@@ -164,9 +167,10 @@ impl SharedServer {
         Ok(Lookup::Found)
     }
 
-    /// A primary's page servers cannot reach an LSN that is still in its WAL buffers.
+    /// A primary's page servers cannot reach an LSN that is still in its WAL buffers. A replica must not see a record
+    /// that it is still replaying, which can be waiting to cancel the snapshots that it breaks.
     fn is_fetchable(&self, lsn: Lsn) -> bool {
-        lsn <= self.get_committed_lsn() || !self.is_primary()
+        lsn <= self.get_committed_lsn() || !(self.is_primary() || self.is_replica())
     }
 
     /// Returns the keys that are not cached and need no WAL flush, with their last-written LSNs.

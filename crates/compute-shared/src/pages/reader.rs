@@ -53,7 +53,10 @@ impl<B: Backend> DemandRead<'_, '_, B> {
         }
         if let Some(lsn) = missing_pages.iter().map(|(_, lsn)| *lsn).max().filter(|lsn| !self.server.is_fetchable(*lsn))
         {
-            self.backend.flush_wal(lsn);
+            match self.server.is_replica() {
+                true => self.backend.wait_for_replay(lsn)?,
+                false => self.backend.flush_wal(lsn),
+            }
         }
         Ok(missing_pages)
     }

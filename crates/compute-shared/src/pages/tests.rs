@@ -82,6 +82,22 @@ fn vectored_read_makes_one_request_and_fills_the_cache() {
 }
 
 #[test]
+fn replica_fetches_no_page_with_a_record_that_it_is_still_replaying() {
+    let server = TestServer::start_standby(0, false);
+    server.enable_read_rounds(START_LSN);
+    let (mut reader, backend) = (PageReader::new(&server), MockBackend::new(&server));
+    let record_end_lsn = backend.insert_record();
+    server.page_server.add_version(get_key(0), record_end_lsn, build_page(record_end_lsn, 1));
+    // The page is evicted while replay waits for a snapshot that conflicts with the record.
+    server.write_page(&get_key(0), &build_page(START_LSN, 0), &backend).unwrap();
+    server.evict_all_pages().unwrap();
+    assert_eq!(server.create_page_loader(ReadClass::Demand).load_pages(&[get_key(0)]), Ok(0));
+    assert_eq!(read_page(&mut reader, 0, &backend).err().map(|error| error.kind), Some(ErrorKind::Refused));
+    server.publish_replay_lsn(record_end_lsn);
+    assert!(read_page(&mut reader, 0, &backend).unwrap() == build_page(record_end_lsn, 1));
+}
+
+#[test]
 fn hottest_pages_of_a_warmed_cache_are_evicted_last() {
     let capacity = TestServer::start().get_statistics().capacity_pages as u32;
     let server = start_with_pages(capacity);

@@ -20,6 +20,7 @@ use super::paths::{self, DataPath};
 use super::{CallResult, slot_files, wal, wal_directory};
 use crate::lease::check_lease;
 use crate::postgres::{borrow_text, find_client_socket, read_global, sys};
+use crate::replica::admission::{admit_input, publish_replay_progress};
 use crate::server::{find_server, get_server};
 use crate::socket_loan::{observe_wait_set, use_borrower};
 use crate::{early_release, pipeline};
@@ -177,6 +178,7 @@ export_functions! {
     }
 
     fn [pread, pread64] (descriptor: c_int, buffer: *mut c_void, count: usize, offset: off_t) -> isize {
+        publish_replay_progress();
         match get_descriptor(descriptor) {
             Some(Descriptor::Relation(_) | Descriptor::Local(_)) => preadv(descriptor, &iovec { iov_base: buffer, iov_len: count }, 1, offset) as c_long,
             _ => syscall(libc::SYS_pread64, descriptor, buffer, count, offset),
@@ -368,6 +370,7 @@ export_functions! {
     }
 
     fn [epoll_wait] (descriptor: c_int, events: *mut c_void, max_count: c_int, timeout: c_int) -> c_int {
+        publish_replay_progress();
         let timeout = wal_directory::limit_wait_timeout(timeout);
         let no_mask = ptr::null::<c_void>();
         if pipeline::replace_standby_wait(crate::early_release::try_early_commit) {
@@ -409,6 +412,7 @@ export_functions! {
             crate::login_origin::check_login(socket);
         }
         if result > 0 && find_server().is_some() {
+            admit_input(socket);
             check_lease(socket);
         }
         if result == 0 && find_client_socket() == Some(socket) {

@@ -100,6 +100,7 @@ fn collect_changes(status: &[u8]) -> Vec<StateChange> {
         transaction::record_complete_report();
     }
     record_changes(&mut reported_state, parts, &mut changes);
+    crate::outcome::record_report(status == b"I" && reported_state.blocking_reason.is_none());
     if can_move {
         changes.extend(statements::take_changes());
     }
@@ -163,7 +164,7 @@ fn restore_state() {
     let Some(restoration) = receive_restoration().and_then(authenticate_restoration) else {
         raise_error(sys::FATAL, FEATURE_NOT_SUPPORTED, "only a gateway can restore a session's state".to_owned())
     };
-    if restoration.must_wait_for_promotion && find_server().is_some() {
+    if restoration.must_wait_for_promotion && find_server().is_some_and(|server| !server.is_replica()) {
         crate::promotion::wait_for_promotion();
         // The input arrived while the server was a standby, which needs no lease.
         crate::lease::wait_for_lease();

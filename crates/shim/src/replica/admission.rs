@@ -1,0 +1,79 @@
+//! PostgreSQL gets no client byte until replay has passed a read index that was requested after that byte arrived.
+//!
+//! The wait is in `recv`, because the snapshot and parse analysis precede every statement hook. Replay sends its cache
+//! invalidations before it advances, so the same wait covers catalogs and cached plans.
+
+#![allow(unsafe_code)]
+
+use std::cell::Cell;
+use std::ffi::c_int;
+use std::time::{Duration, Instant};
+
+use crate::backend::get_replay_lsn;
+use crate::errors::{ADMIN_SHUTDOWN, FEATURE_NOT_SUPPORTED, STALE_ROUTE, raise_error};
+use crate::postgres::{find_client_socket, process_interrupts, read_global, sys};
+use crate::server::{find_server, get_server};
+
+/// A session that can move then goes to another server. It exceeds a swap's pause and the delay of a recovery conflict.
+const MOVE_TIMEOUT: Duration = Duration::from_millis(200);
+/// Long enough for a failover.
+const ADMISSION_TIMEOUT: Duration = Duration::from_secs(10);
+
+thread_local! {
+    /// This process has a client's startup packet, and began its login on a replica.
+    static IS_REPLICA_SESSION: Cell<bool> = const { Cell::new(false) };
+}
+
+/// Runs after a client's startup packet, before any catalog is read. Cancel requests and probes have ended by then.
+pub fn begin_login() {
+    if !find_server().is_some_and(|server| server.is_replica()) {
+        return;
+    }
+    if read_global!(MyBackendType) == sys::B_WAL_SENDER {
+        raise_error(sys::FATAL, FEATURE_NOT_SUPPORTED, "a read replica accepts no replication connection".to_owned());
+    }
+    IS_REPLICA_SESSION.set(true);
+    wait_for_read_index();
+}
+
+/// Runs after bytes were received on `socket`.
+pub fn admit_input(socket: c_int) {
+    if IS_REPLICA_SESSION.get() && find_client_socket() == Some(socket) {
+        wait_for_read_index();
+    }
+}
+
+/// After a promotion it returns at once, and the writer's lease takes the place of the read index.
+fn wait_for_read_index() {
+    let server = get_server();
+    let (round, start_time) = (server.get_read_rounds().join_round(), Instant::now());
+    let check_wait = || {
+        // Replay can be waiting for this transaction's lock or snapshot, and ends the session with a signal.
+        process_interrupts();
+        let duration = start_time.elapsed();
+        let format_message = || format!("the read replica has not caught up with the primary in {duration:.1?}");
+        if duration >= MOVE_TIMEOUT && can_repeat_request() {
+            raise_error(sys::FATAL, STALE_ROUTE, format_message());
+        } else if duration >= ADMISSION_TIMEOUT {
+            raise_error(sys::FATAL, ADMIN_SHUTDOWN, format_message());
+        }
+        !server.is_replica()
+    };
+    server.get_read_rounds().wait_for_admission(round, check_wait);
+}
+
+/// Tells whether a gateway can send everything since the last `ReadyForQuery` to another server.
+fn can_repeat_request() -> bool {
+    // SAFETY: it only reads a variable.
+    let is_idle = !unsafe { sys::IsTransactionOrTransactionBlock() } && !crate::outcome::has_executed();
+    read_global!(ClientAuthInProgress) || (is_idle && crate::outcome::began_movable())
+}
+
+/// Runs before the process reads a file or sleeps. For the startup process that is each WAL page, and the end of the WAL.
+pub fn publish_replay_progress() {
+    if read_global!(MyBackendType) == sys::B_STARTUP
+        && let Some(server) = find_server().filter(|server| server.is_replica())
+    {
+        server.publish_replay_lsn(get_replay_lsn());
+    }
+}

@@ -1,0 +1,4 @@
+//! A read replica: a hot standby that serves clients, and never gives a stale answer.
+
+pub mod admission;
+pub mod restrictions;

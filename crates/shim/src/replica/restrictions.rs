@@ -1,0 +1,107 @@
+//! What a replica cannot do exactly fails, with an error that names the replica.
+
+#![allow(unsafe_code)]
+
+use branchline_types::Result;
+
+use crate::errors::{FEATURE_NOT_SUPPORTED, OBJECT_NOT_IN_PREREQUISITE_STATE, READ_ONLY_SQL_TRANSACTION, raise_error};
+use crate::interception::builtins::intercept_builtins;
+use crate::interception::{Call, Interception, define_interceptions};
+use crate::postgres::sys::{self, ErrorData};
+use crate::postgres::{allocate_text, borrow_text, read_global};
+use crate::route::get_endpoint;
+use crate::server::get_server;
+
+/// The WAL has a sequence's position only in advance, by up to 32 values.
+const SEQUENCE_READ: &str = "read the position of a sequence";
+const HINT: &str = "Use an endpoint without replicas.";
+
+static BUILTINS: &[Interception] =
+    define_interceptions!(read_sequence => [pg_sequence_last_value, pg_get_sequence_data]);
+
+pub fn install_hooks() -> Result<()> {
+    if get_server().is_replica() { intercept_builtins(BUILTINS) } else { Ok(()) }
+}
+
+/// Raises an error on a replica.
+pub fn refuse_action(action: &str) {
+    if get_server().is_replica() {
+        let message = format!("cannot {action} on {}", describe_replica());
+        raise_error(sys::ERROR, FEATURE_NOT_SUPPORTED, message);
+    }
+}
+
+fn describe_replica() -> String {
+    format!("a read replica of endpoint \"{}\"", get_endpoint())
+}
+
+fn read_sequence(call: Call) -> usize {
+    refuse_action(SEQUENCE_READ);
+    call.run_original()
+}
+
+/// # Safety
+/// `plan` is about to be executed.
+pub unsafe fn check_plan(plan: *mut sys::PlannedStmt) {
+    if !get_server().is_replica() {
+        return;
+    }
+    // SAFETY: the range table is null, or a list of pointers to its entries.
+    unsafe {
+        let list = sys::PlannedStmt::rtable.read_value(plan);
+        for index in 0..if list.is_null() { 0 } else { sys::List::length.read_value(list) as usize } {
+            let entry = *sys::List::elements.read_value(list).cast::<*mut sys::RangeTblEntry>().add(index);
+            if sys::RangeTblEntry::relkind.read_value(entry) as u8 == b'S' {
+                refuse_action(SEQUENCE_READ);
+            }
+        }
+    }
+}
+
+/// PostgreSQL refuses an unlogged table only in the planner, which `COPY` of a table bypasses.
+///
+/// # Safety
+/// `statement` is a parse tree.
+pub unsafe fn check_utility_statement(statement: *mut sys::Node) {
+    // SAFETY: a node starts with its tag. `COPY` runs in a transaction, and takes at least this lock itself.
+    unsafe {
+        if !get_server().is_replica() || statement.cast::<sys::NodeTag>().read() != sys::T_CopyStmt {
+            return;
+        }
+        let name = sys::CopyStmt::relation.read_value(statement.cast());
+        let find_table = || sys::RangeVarGetRelidExtended(name, sys::AccessShareLock, 0, None, std::ptr::null_mut());
+        if !name.is_null() && sys::get_rel_persistence(find_table()) as u8 == b'u' {
+            refuse_action("access an unlogged table");
+        }
+    }
+}
+
+/// Names the replica in PostgreSQL's own refusals, such as those of `SERIALIZABLE`, unlogged tables and `LISTEN`.
+///
+/// # Safety
+/// `report` is PostgreSQL's current report.
+pub unsafe fn amend_report(report: *mut ErrorData) {
+    let states = [FEATURE_NOT_SUPPORTED.0, OBJECT_NOT_IN_PREREQUISITE_STATE.0, READ_ONLY_SQL_TRANSACTION.0];
+    // SAFETY: PostgreSQL has switched to the memory context of the report's strings.
+    unsafe {
+        if !get_server().is_replica() || !states.contains(&ErrorData::sqlerrcode.read_value(report)) {
+            return;
+        }
+        let message = borrow_text(ErrorData::message.read_value(report));
+        let endings = ["during recovery", "in a hot standby", "recovery is in progress"];
+        if endings.iter().any(|ending| message.ends_with(ending.as_bytes())) {
+            let message = [message, b": the server is ", describe_replica().as_bytes()].concat();
+            ErrorData::message.write_value(report, sys::pnstrdup(message.as_ptr().cast(), message.len()));
+            ErrorData::hint.write_value(report, allocate_text(HINT));
+        }
+    }
+}
+
+/// Runs at each transaction's end. A truncation by autovacuum takes an exclusive lock, whose replay would cancel every
+/// report on the table.
+pub fn limit_autovacuum() {
+    if read_global!(MyBackendType) == sys::B_AUTOVAC_WORKER && get_server().has_replicas() {
+        // SAFETY: the process has one thread.
+        unsafe { sys::vacuum_truncate = false };
+    }
+}
