@@ -20,7 +20,7 @@ const RULES: &str = "
     hostnossl all +\"all staff\",postgres,blocked 127.0.0.0/8 md5\n";
 
 /// Connects to the gateway of `uri` from `client_address`.
-async fn is_login_allowed(uri: &str, role: &str, database: &str, client_address: &str) -> bool {
+pub async fn is_login_allowed(uri: &str, role: &str, database: &str, client_address: &str) -> bool {
     let mut config: Config = uri.parse().unwrap();
     let socket = TcpSocket::new_v4().unwrap();
     socket.bind(format!("{client_address}:0").parse().unwrap()).unwrap();

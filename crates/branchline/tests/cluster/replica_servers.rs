@@ -8,6 +8,7 @@ use branchline_types::{ComputeId, Lsn};
 use rustix::process::{Pid, kill_process};
 use tokio_postgres::{Client, SimpleQueryMessage};
 
+use crate::access_rules::is_login_allowed;
 use crate::harness::*;
 use crate::swap::{Writers, create_accounts};
 
@@ -242,7 +243,7 @@ async fn report_keeps_its_rows_through_a_swap_and_delays_no_other_endpoint() {
 #[tokio::test]
 async fn replica_outlasts_a_clean_stop_and_becomes_the_primary() {
     let cluster = TestCluster::start().await;
-    cluster.create_database("shop", &[]).await;
+    cluster.create_database("shop", &["--set=autovacuum_naptime=1"]).await;
     cluster.run_sql("shop", "CREATE TABLE counter AS SELECT 0 AS value").await;
     let replica = ReplicaServer::create(&cluster, "reports", &[]).await;
     let reader = replica.open_session().await;
@@ -260,6 +261,20 @@ async fn replica_outlasts_a_clean_stop_and_becomes_the_primary() {
         cluster.run_sql("shop", "BEGIN; LOCK counter; UPDATE counter SET value = 1; COMMIT").await;
     });
     assert_eq!(value, "1");
+
+    let setup = "CREATE TABLE emptied AS SELECT generate_series(1, 10000); DELETE FROM emptied;
+        CREATE ROLE analyst LOGIN PASSWORD 'secret'";
+    cluster.run_sql("shop", setup).await;
+    let is_vacuumed =
+        "SELECT autovacuum_count > 0 AND n_dead_tup = 0 FROM pg_stat_user_tables WHERE relname = 'emptied'";
+    wait_until("autovacuum has emptied the table", async || cluster.run_sql("shop", is_vacuumed).await == "t").await;
+    assert_eq!(query_value(&reader, "SELECT pg_relation_size('emptied') > 0").await, "t");
+
+    let rules_path = cluster.get_directory().join("rules.conf");
+    std::fs::write(&rules_path, "host all all 127.0.0.1/32 scram-sha-256").unwrap();
+    cluster.run_json(&["database", "access-rules", "shop", "--file", rules_path.to_str().unwrap()]).await;
+    let is_refused = async || !is_login_allowed(&replica.uri, "analyst", "postgres", "127.0.0.2").await;
+    wait_until("the replica refuses direct logins from other hosts", is_refused).await;
 
     let primary_node = cluster.get_compute("shop").await.unwrap().node;
     cluster.run_json(&["swap", "shop", "--to", &primary_node]).await;

@@ -1,0 +1,108 @@
+# Read replicas that are never stale
+
+[replica-routing.md](replica-routing.md) covers endpoints, placement and gateways. This file covers the servers.
+
+## Problem
+
+Every read ran on the primary. A hot standby already existed for swaps, but it needs no lease and trails the log servers: directly
+after a commit, 912 of 1,038 reads on one were stale, and a commit became visible there after 9-26 ms. It also restarted at every
+change of the primary, and discarded its feedback.
+
+## Invariant
+
+PostgreSQL gets no client byte until replay has passed a read index that was requested after that byte arrived, from a writer with a
+valid lease. `shim/src/replica/admission.rs` enforces it in `recv`, and once between the startup packet and `InitPostgres`.
+
+|Where to wait|Verdict|
+|---|---|
+|`ExecutorStart`|Too late: the snapshot and parse analysis precede it, and fast-path calls and logins never reach it|
+|The gateway|Misses direct connections and lent sockets, and needs the replay position of every replica|
+|Each snapshot|PostgreSQL has no hook before one. So the promise is for a request, and docs/guarantees.md says so|
+|`recv`|Chosen. It is below TLS and the protocol, so it needs no knowledge of either|
+
+The first `recv` cannot wait, because cancel requests and probes must work without a primary. The password is read before the next
+one, hence the separate wait for logins.
+
+|Source of the index|Verdict|
+|---|---|
+|A log server|It learns of a commit after the client does|
+|A lease for the replica, with commits that wait for it|Reads need no round trip, but every commit waits for the slowest replica, and a lost one stalls writes for a lease|
+|The primary's agent|Chosen. No commit waits, and no PostgreSQL process takes part|
+
+## Rounds
+
+A backend joins the first round that has not started, and the agent starts a round before it asks. Three details matter:
+
+- **Rounds overlap.** With one question in flight, a request waits 1.5 round trips on average. The agent instead asks at most every
+  150 µs, which bounds the primary's work at about 6,000 small messages a second for each replica.
+- **The startup process admits rounds itself,** before it reads a WAL page or sleeps. The walreceiver's report to the agent would
+  add two wakeups. Each round has its own futex, so a backend wakes once.
+- **A ring of pending indexes starves.** The first design overwrote the oldest of 64 entries, so with a constant lag of 10 ms no round
+  would ever be admitted. A full table now merges into its newest entry. `a_constant_lag_starves_no_round` covers it.
+
+## WAL
+
+Log servers announce a commit up to 1 ms late, and subscribers fetch every 2 ms. Each read would wait for that, so the primary's agent
+pushes committed bytes on the stream that carries the indexes. It copies WAL into a 4 MB buffer only while a replica is connected.
+The shim's ring was no source: its producer overwrites committed bytes without notice. After any gap, a replica reads from the log
+servers until it has reached the pushed bytes again.
+
+## Swaps
+
+A replica keeps a stream to each server that can become the writer. Whichever has a lease answers. The plan was to carry the feedback
+in the handover and to redirect replicas from the old primary. Streams to all candidates need neither, and cover a standby's failover too.
+
+|Following a new timeline|Verdict|
+|---|---|
+|Restart|All replicas and their reports would end together|
+|Rewrite timeline numbers and checksums in the feed|Simple, but a promoted replica would log a wrong predecessor, on which stock replicas panic|
+|The stock protocol|Chosen. The feed writes the history files, ends the copy, and sends the segment's first part again|
+
+Branches with an archiver share a sequence of timeline numbers, and PostgreSQL searches only consecutive ones. So the feed also writes a file for each skipped number.
+
+The plan also restarted replicas after a crash of the primary. Replay misses only one thing there: storage revalidates a database whose
+`DROP` did not commit. The feed checks for that before it sends the shutdown checkpoint, and otherwise continues.
+
+## Feedback
+
+|Holding `xmin` on the primary|Verdict|
+|---|---|
+|A WAL sender|It suspends pipelined commits, which doubles commit latency|
+|A physical slot|It is logged, visible to users, and outlives a lost replica|
+|An open transaction|It holds one database, cannot choose its `xmin`, and blocks `CREATE INDEX CONCURRENTLY`|
+|A login that stops before `InitPostgres`|Chosen. It has a `PGPROC` and nothing else, so it also lasts through a promotion|
+
+The walreceiver's own feedback is useless here: a standby reserves all XIDs for the slots that it gets at its promotion, and the feedback
+includes that reservation. Its shortest interval is 1 s, too. The agent queries the backends' `xmin` every 100 ms instead.
+
+## Future pages
+
+A standby records an evicted page's position as the end of the record that it is replaying. If that record is a prune that still waits for a
+conflicting snapshot, and the page also leaves the cache, the snapshot's backend would fetch the page already pruned, and could finish
+with missing rows. This was found by reading, from the list of Neon's bugs.
+
+Recording the previous record's end is not exact, because some changes do not advance a page's LSN. So the reader waits instead: no process but
+the startup process fetches beyond the last complete record. If replay needs the very buffer that is being read, the read fails after 1 s.
+
+## Replay rate
+
+[The figures](../docs/performance.md#replay-on-a-replica) differ about fourfold between a cache that holds the data and one of a sixth of it.
+With the small cache, the startup process was busy for only 45-60% of the time. The rest is probably the feed's page loads, which cover
+an eighth of the cache at a time; that was not profiled. Skipping the records of uncached pages would remove both costs, but needs a wrapper of
+every redo function that cannot race with readers.
+
+In one logged swap, the timeline switch took 4 ms from the end of the old stream to the start of the new one.
+
+## Wrong guesses
+
+- 50 ms before a session moves, and 10 ms for conflicts, were planned. A swap's pause would then move every session, and DDL would cancel ordinary queries. They are 200 ms and 100 ms.
+- The agent's data port looked ready for use, but nodes only bind their ports. The first replica never got an index, and served nothing.
+
+## Not done
+
+- A request waits for all earlier WAL, also that of tables that it does not read. One bulk update therefore delays all reads.
+- Replay is one process, and loads every page that the WAL touches.
+- A report that keeps a pin on a page that the primary prunes is cancelled, as on a stock standby.
+- Sequences could be read if the read index carried their positions. That would allow `pg_dump`.
+- A replica with an archiver reserves no timeline, so its promotion is an ordinary start. A replica's host keeps no local versions for restores.
+- The gains of pushed WAL, overlapping rounds and admission by the startup process are calculated, not measured one by one.
