@@ -7,7 +7,6 @@
 #   sysbench    its oltp_read_write script; it needs sysbench, and track_commit_timestamp=on
 #
 # WRITE_URI names the server. With READ_URI, four readers run beside the first three, at READ_RATE. SIZE_MB is the size.
-# SUMMARIZER names a binary with `bench summarize`, which release 0.1.0 lacks.
 script_directory=$(dirname "${BASH_SOURCE[0]}")/workloads
 postgres_programs=$("$BRANCHLINE" install-runtime | awk '$1 ~ /^postgres/ { print $2 }')/bin
 size_megabytes=${SIZE_MB:-2000}
@@ -62,27 +61,4 @@ run_workload() {
     "$5"/log.* >"$5/times"
   rm "$5"/log.*
   [[ -z ${reader_pid:-} ]] || wait "$reader_pid"
-}
-
-# Arguments are the workload, the client count, the offered rate, and a command. It runs the command EVENT_COUNT times
-# under load, and reports each beside a control window of the same length that follows it.
-measure_events() {
-  local directory index workload_pid start_time seconds=${WINDOW_SECONDS:-10} warmup_seconds=${WARMUP_SECONDS:-10}
-  directory=$(mktemp -d)
-  run_workload "$1" "$2" "$3" $((warmup_seconds + 2 * seconds * ${EVENT_COUNT:-3} + 2)) "$directory" &
-  workload_pid=$!
-  sleep "$warmup_seconds"
-  for ((index = 1; index <= ${EVENT_COUNT:-3}; index++)); do
-    start_time=$EPOCHREALTIME
-    sleep "$seconds" &
-    timeout $((seconds - 1)) "${@:4}" >/dev/null || echo "event $index failed, or outlasted WINDOW_SECONDS"
-    wait $!
-    echo "event-$index $start_time $EPOCHREALTIME" >>"$directory/windows"
-    start_time=$EPOCHREALTIME
-    sleep "$seconds"
-    echo "control-$index $start_time $EPOCHREALTIME" >>"$directory/windows"
-  done
-  wait "$workload_pid" || { echo "the clients failed" && tail -n 5 "$directory"/re*; }
-  "${SUMMARIZER:-$BRANCHLINE}" bench summarize --times-file "$directory/times" --windows-file "$directory/windows" --rate "$3"
-  rm -r "$directory"
 }

@@ -112,6 +112,26 @@ that, but their clients have already seen results.
 In five of the six swaps at 42a2d22, the worst second came while the replacement started on the same machine, before the
 drain. We did not find out why that costs so much.
 
+### Why ten hot rows cannot reach 92%
+
+The worst second that began seconds before the switch is this limit's own loss of up to 12%. We guessed that a lower loss would raise it.
+The policy's model, with lock times that vary by a quarter, a pause of 10 ms and the second after it, refutes that. Each cell is the median
+and (minimum) of 40 seeds, in %:
+
+|Change|Ten rows, 4 ms for each lock|13 ms|25 ms|One row, 13 ms|
+|---|---|---|---|---|
+|None|90 (86)|83 (66)|75 (57)|94 (91)|
+|A loss of at most 8%|90 (86)|81 (57)|72 (42)|95 (90)|
+|At most 4%|90 (83)|80 (36)|60 (12)|94 (90)|
+|A gain of 1|90 (87)|82 (73)|74 (58)|94 (91)|
+|The rate measured for 1 s|91 (83)|83 (68)|75 (57)|94 (91)|
+|Both of those, and a loss of up to 16%|90 (87)|83 (69)|75 (52)|95 (91)|
+
+Fifteen settings gave no better median than 91, 84 and 75, so the constants stay. A rough estimate explains that plateau. A row that is locked
+for `s` seconds gets `1/s` random arrivals a second, so within one second its queue deviates by `sqrt(1/s)` transactions, or `sqrt(s)` seconds.
+The longest of ten queues is 1.5 deviations above the mean, and only idle rows remove that difference. So some second loses about
+`1.5 sqrt(s)`: 9.5%, 17% and 24%. pgbench holds its row for about 4 ms at round trips of 0.5 ms, and 13 ms at 2 ms.
+
 ## Pools
 
 A pool's long transaction looks like its short ones. The drain held *all* traffic once, and gave up on transactions over 13 s.
