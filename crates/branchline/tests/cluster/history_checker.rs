@@ -55,6 +55,11 @@ async fn no_output_reveals_a_lost_update_of_a_hot_row() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn guarantees_hold_across_forced_swaps() {
+    check_guarantees("forced-swap-history.jsonl", &[], &[ForceSwap, ForceSwap]).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn overload_ends_no_connection() {
     check_guarantees("overload-history.jsonl", &[], &[OverloadHost, SwapServer, OverloadHost]).await;
 }

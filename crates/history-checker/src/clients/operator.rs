@@ -91,7 +91,12 @@ impl Clients {
     }
 
     pub async fn swap_server(&self, flags: &[&str]) -> Result<(), ClientError> {
-        let arguments = [&["swap", &self.database, "--timeout=20s"], flags].concat();
+        self.swap_with_timeout(Duration::from_secs(20), flags).await
+    }
+
+    pub async fn swap_with_timeout(&self, timeout: Duration, flags: &[&str]) -> Result<(), ClientError> {
+        let timeout_flag = format!("--timeout={}ms", timeout.as_millis());
+        let arguments = [&["swap", &self.database, &timeout_flag], flags].concat();
         let (interval, result) = self.recorder.measure_interval(self.command_line.run_json(&arguments)).await;
         result.map(|_| self.recorder.record_event(Event::Swap { interval }))
     }

@@ -53,6 +53,8 @@ pub enum FaultKind {
     KillAllNodes,
     /// A swap without a fault
     SwapServer,
+    /// A forced swap, which rolls back the open transactions
+    ForceSwap,
     /// Kills or pauses a participant of a swap at one of its steps
     InterruptSwap,
     /// Kills a page server while a shard splits

@@ -85,6 +85,7 @@ impl Injector<'_> {
         };
         match kind {
             FaultKind::InterruptSwap => self.interrupt_swap(&server).await?,
+            FaultKind::ForceSwap => self.force_swap().await?,
             FaultKind::SwapServer => {
                 let _route_guard = clients.move_readers_to_main().await;
                 clients.attempt_swap(&[]).await
@@ -283,6 +284,7 @@ impl Injector<'_> {
             WithholdObjectStoreResponses => return self.disturb_responses(Role::ObjectStore, ResponseFault::Withhold),
             DropEtcdResponses => return self.disturb_responses(Role::Etcd, ResponseFault::Drop),
             SwapServer
+            | ForceSwap
             | FailQuorumFsyncs
             | InterruptSwap
             | InterruptSplit

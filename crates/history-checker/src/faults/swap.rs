@@ -16,6 +16,7 @@ use super::network::RuleEditor;
 use super::nodes::Node;
 use super::{FaultKind, Injector};
 use crate::clients::direct::Server;
+use crate::history::MAIN_BRANCH;
 
 const LOG_POLL_INTERVAL: Duration = Duration::from_micros(100);
 /// A fault that misses its step is repeated with a shorter delay, at most this often.
@@ -116,6 +117,23 @@ impl SwapFaultQueue {
 }
 
 impl Injector<'_> {
+    /// An open write makes the swap roll back every transaction. No client has made that write, so a snapshot must not have it.
+    pub(super) async fn force_swap(&mut self) -> Result<()> {
+        let clients = self.clients;
+        let timeout = Duration::from_millis(self.random.random_range(1..500));
+        let _route_guard = clients.move_readers_to_main().await;
+        let swap_during_write = || async {
+            let connection = clients.connect_to_branch(MAIN_BRANCH).await?;
+            connection.execute_sql("BEGIN; INSERT INTO entries VALUES (0, 1e12, 1e12, '')").await?;
+            clients.swap_with_timeout(timeout, &["--force"]).await.map(|()| connection)
+        };
+        if let Some(connection) = clients.retry_until_success("swap --force", swap_during_write).await {
+            let result = connection.execute_sql("COMMIT").await;
+            anyhow::ensure!(result.is_err(), "COMMIT succeeded after a forced swap with a timeout of {timeout:?}");
+        }
+        Ok(())
+    }
+
     pub(super) async fn interrupt_swap(&mut self, server: &Server) -> Result<()> {
         let clients = self.clients;
         let SwapFault { step, target, action, miss_count } =
