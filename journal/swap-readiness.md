@@ -66,6 +66,16 @@ old backends exit, here on the same three cores. We did not separate those two c
 
 The longer swap on a saturated host is the chosen trade-off. The earlier 12 s ended while clients still waited for up to 24 s.
 
+## Idle connections
+
+Every idle session restored its state at the switch, so thousands of backends woke beside the held requests. An idle session now moves with
+its next request, or at its turn: 400 µs after the previous one. A further swap, a route change or a gateway's drain ends that wait.
+
+|Rejected without building|Why|
+|---|---|
+|Move only at the next request|`pg_stat_activity` and the next swap would miss such sessions for ever|
+|A random delay of up to 2 s|A few connections would wait as long as thousands, for no gain|
+
 ## A promotion that waits for a core
 
 Once, with 380 busy connections and five clusters on those cores, a promotion exceeded its 4 s and the old server restarted. A longer

@@ -1,6 +1,7 @@
 //! The life of an authenticated connection: it forwards, and between transactions it follows its route and its
 //! branch's swap.
 
+mod idle_moves;
 mod interrupting;
 mod lending;
 mod moving;
@@ -14,6 +15,7 @@ use std::time::Duration;
 use branchline_session_protocol::{BlockingReason, SessionState};
 use tokio::time::{Instant, sleep, timeout_at};
 
+pub use self::idle_moves::IdleMoveSchedule;
 use self::interrupting::CANCEL_INTERVAL;
 use self::spare::{SpareBackend, Succession};
 use crate::Gateway;

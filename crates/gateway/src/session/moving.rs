@@ -31,6 +31,7 @@ impl Session<'_> {
         // A branch without a server is started only for a connection that needs it.
         let directory = &self.gateway.directory;
         let mut unreachable_target = None;
+        let mut has_waited = false;
         loop {
             departure.release_primary(route);
             let must_end = || !is_in_transaction && self.gateway.must_evict(self.handle);
@@ -54,6 +55,12 @@ impl Session<'_> {
                 }
             }
             if let Some(target) = find_target()? {
+                if !std::mem::replace(&mut has_waited, true) {
+                    if self.wait_for_idle_move(&departure, &target).await {
+                        continue;
+                    }
+                    return Ok(None);
+                }
                 match self.try_target(&mut departure, route, &target).await? {
                     Ok(backend) => return Ok(Some(backend)),
                     // The balancer delays the next attempt on a replica.

@@ -49,6 +49,10 @@ impl SpareBackend {
         self.purpose == Purpose::LockTransfer
     }
 
+    pub fn is_prepared_for(&self, target: &Target) -> bool {
+        self.target == *target && !self.is_holding_locks()
+    }
+
     /// Returns `None` if the backend is for another target, could not be prepared, or has ended since.
     async fn wait_for_backend(self, target: &Target) -> Option<Backend> {
         let spare = (self.target == *target).then_some(self)?;
