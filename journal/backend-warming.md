@@ -1,6 +1,6 @@
 # Warming spare backends
 
-Statements and functions are no longer warmed (bug-202-warming-settings.md). The rest still applies.
+Functions are no longer warmed (bug-202-warming-settings.md), and statements only [with a check](#planning-ahead-again). The rest still applies.
 
 ## Problem
 
@@ -95,11 +95,31 @@ it, that page is all zeros, and the page cache stores no such page, so loading t
 target block, so its first insertion reads the root: one round trip for each table, in sequence. Spare backends now read
 both upper levels into the shared buffers.
 
+## Planning ahead again
+
+Without warmed plans, a first order transaction took 3.2 times the CPU of a later one. The invariant is now that **a warmed plan is
+first used only under the role and the settings of its planning**. PostgreSQL has no hook before `Bind` or for a change of a setting.
+
+|Option|Verdict|
+|---|---|
+|Compare in `ExecutorStart`|Too late: the portal already has the plan|
+|Return the warmed plan from `planner_hook` if the analysis is equal|Not built. It repeats the analysis, and the planner reads settings too|
+|Discard at each `SET` and `set_config`|Not built. It is a list of an open set, and a pool that sets the same values again would lose its plans|
+|Hash the role and all session-level settings whenever a request ends, while a warmed plan is unused|Chosen. Nothing runs between that moment and the next `Bind`, apart from the cases below|
+
+- `EXECUTE` evaluates its arguments, and `Bind` checks a domain, before they get the plan. So any utility statement that could run `EXECUTE`
+  discards the unused plans, and only statements with built-in parameter types are planned.
+- PostgreSQL applies a reload after it has read a message. That one `Bind` gets a plan from before the reload, as it would on a stock server.
+- `in_hot_standby` changes at the promotion, so the hash omits it.
+- The comparisons end after 512, by discarding whatever is still unused.
+
+`first_use_of_warmed_plan_equals_a_new_analysis` compares first uses with a new analysis, after random changes before the preparation,
+between it and the switch, and in the transaction.
+
 ## What remains
 
 - PL/pgSQL's simple expressions, cursors and exception handlers, SQL functions, and the checks on a referenced table stay cold.
 - A session with fewer than about eight transactions has no profile. Only its prepared statements are planned.
 - The standby's shared buffers hold only what replay and this warming read. Other pages are copied from the page cache at
   their first use. Filling them needs a lock on each relation, because replay may truncate it.
-- A swap's replacement loads the hot set once. A page that the old server first reads afterwards is still a miss. The next
-  five samples of 193 backends had one miss in all, but these swaps took seconds, and their data fitted the cache.
+- A swap's replacement follows the published hot sets, which change once a twentieth of their pages is new. A smaller change is still a miss.

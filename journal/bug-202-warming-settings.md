@@ -26,3 +26,5 @@ procedures, and 14.7 against 10.5 ms for sysbench. We did not time it again.
 **Tests.** `prepared_literal_uses_local_time_zone`, `function_literal_uses_local_time_zone`,
 `warmed_plan_checks_privilege_of_local_role`, and in the gateway's tests `first_use_has_the_settings_of_its_own_transaction`
 and `partition_key_is_inlined_with_the_settings_of_its_first_use`.
+
+Prepared statements are planned ahead again, with a [check before the first use](backend-warming.md#planning-ahead-again).

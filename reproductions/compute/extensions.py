@@ -12,6 +12,7 @@ from urllib.parse import urlsplit
 from reproductions.harness import (
     assert_equal,
     define_case,
+    open_connection,
     require_condition,
     run_query,
     run_statement,
@@ -212,3 +213,26 @@ def check_forced_swap_checks_databases_beside_unreadable_one(context):
     result = cluster.run_command("swap", "shop", "--postgres", copy_installation(context, "citext"), "--force")
     assert_equal(f"row count after the swap gave {result}: {result.value}", try_query(uri, COUNT_EMAILS), [(1,)])
     return str(result)
+
+
+@define_case(timeout_seconds=200)
+def check_swap_keeps_statement_statistics(context):
+    """Trigger: a swap follows each round of statements. Control: one server runs them all."""
+    cluster, uri = start_shop(context, "--set=shared_preload_libraries=pg_stat_statements")
+    run_query(uri, "CREATE EXTENSION pg_stat_statements", "CREATE TABLE runs (id serial)")
+    # Its text fills more than one chunk of the copy.
+    long_statement = f"DELETE /* {'x' * 1_500_000} */ FROM runs"
+    list_counts = (
+        "SELECT length(query), calls FROM pg_stat_statements WHERE query ~ '^(INSERT|DELETE).* runs' ORDER BY 1"
+    )
+    for count in (1, 2):
+        run_query(uri, INSERT_RUN, long_statement)
+        if context.should_inject_fault:
+            with open_connection(uri) as blocker:
+                run_statement(blocker, "BEGIN; SELECT pg_current_xact_id()")
+                assert_equal("exit code", cluster.run_command("swap", "shop", "--timeout=2s").exit_code, 3)
+            cluster.require_command("swap", "shop")
+        expected = [(len(INSERT_RUN), count), (len(long_statement), count)]
+        assert_equal("text lengths and call counts", run_query(uri, list_counts), expected)
+    cluster.require_command("branch", "create", "shop/test")
+    assert_equal("statements of a child branch", run_query(cluster.get_uri("shop/test"), list_counts), [])

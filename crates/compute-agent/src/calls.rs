@@ -68,6 +68,10 @@ pub fn build_routes(agent: &Arc<Agent>) -> Router {
             )
             .await
         })
+        .add_handler(|agent, ReadStatementStatistics { branch, offset }| async move {
+            let server = &agent.get_primary(branch).await?.server;
+            crate::statement_statistics::read_chunk(&server.admin, &server.directory, offset).await
+        })
         .add_handler(|agent, WriteTimeBarrier { branch, time }| async move {
             agent.get_primary(branch).await?.write_time_barrier(time).await
         })

@@ -80,6 +80,7 @@ mod start_progress;
 mod start_queue;
 mod state_limits;
 mod state_prefetch;
+mod statement_statistics;
 mod status;
 mod stopwatch;
 mod storage_limit;

@@ -98,6 +98,8 @@ pub const FLUSH_WAL_SQL: &str = "SET branchline.run_task = flush_wal";
 pub const LOG_FREE_SPACE_SQL: &str = "SET branchline.run_task = log_free_space";
 /// Makes a primary write and log `pg_stat/pgstat.stat`. It requires a superuser.
 pub const WRITE_STATISTICS_SQL: &str = "SET branchline.run_task = write_statistics";
+/// Makes `pg_stat_statements` write its file, if it is loaded. It requires a superuser.
+pub const WRITE_STATEMENT_STATISTICS_SQL: &str = "SET branchline.run_task = write_statement_statistics";
 /// Records the contents of `shared_buffers` for [`SharedServer::rank_pages`]. It requires a superuser.
 pub const LIST_BUFFERS_SQL: &str = "SET branchline.run_task = list_buffers";
 /// Allocates all of the server's shared memory as huge pages. It requires a superuser.

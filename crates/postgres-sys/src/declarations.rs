@@ -228,6 +228,7 @@ declare_postgres_interface! {
         LOG_SERVER_ONLY: c_int;
         LWLOCK_PADDED_SIZE: usize;
         LW_EXCLUSIVE: LWLockMode;
+        LW_SHARED: LWLockMode;
         LargeObjectMetadataRelationId: Oid;
         LargeObjectRelationId: Oid;
         MAIN_FORKNUM: ForkNumber;
@@ -671,6 +672,7 @@ declare_postgres_interface! {
         ParallelWorkerNumber: c_int;
         PostPortNumber: c_int;
         PostmasterPid: c_int;
+        PgReloadTime: TimestampTz;
         PqCommMethods: *const PQcommMethods;
         ProcDiePending: c_int;
         ProcGlobal: *mut PROC_HDR;
@@ -693,6 +695,7 @@ declare_postgres_interface! {
         backslash_quote: c_int;
         client_connection_check_interval: c_int;
         creating_extension: bool;
+        client_min_messages: c_int;
         debug_query_string: *const c_char;
         effective_io_concurrency: c_int;
         emit_log_hook: emit_log_hook_type;
@@ -787,6 +790,7 @@ declare_postgres_interface! {
         fn GetRedoRecPtr() -> XLogRecPtr;
         fn GetRunningTransactionData() -> *mut RunningTransactionsData;
         fn GetRunningTransactionLocks(count: *mut c_int) -> *mut xl_standby_lock;
+        fn GetNamedLWLockTranche(name: *const c_char) -> *mut LWLockPadded;
         fn GetSessionUserId() -> Oid;
         fn GetSysCacheOid(cache: c_int, column: AttrNumber, key1: Datum, key2: Datum, key3: Datum, key4: Datum) -> Oid;
         fn GetTempNamespaceState(schema: *mut Oid, toast_schema: *mut Oid);

@@ -177,6 +177,7 @@ pub const LOGSTMT_DDL: LogStmtLevel = 1;
 pub const LOG_SERVER_ONLY: c_int = 16;
 pub const LWLOCK_PADDED_SIZE: usize = 128;
 pub const LW_EXCLUSIVE: LWLockMode = 0;
+pub const LW_SHARED: LWLockMode = 1;
 pub const LargeObjectMetadataRelationId: Oid = 2995;
 pub const LargeObjectRelationId: Oid = 2613;
 pub const MAIN_FORKNUM: ForkNumber = 0;

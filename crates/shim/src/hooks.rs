@@ -37,8 +37,14 @@ struct NextHooks {
 static NEXT_HOOKS: OnceLock<NextHooks> = OnceLock::new();
 
 /// They are installed in each library when it is loaded.
-pub static LIBRARY_IMPORTS: [&[Interception]; 5] =
-    [explicit_flush::IMPORTS, commit::IMPORTS, scheduled_jobs::IMPORTS, read_only::IMPORTS, direct_reads::IMPORTS];
+pub static LIBRARY_IMPORTS: [&[Interception]; 6] = [
+    explicit_flush::IMPORTS,
+    commit::IMPORTS,
+    scheduled_jobs::IMPORTS,
+    read_only::IMPORTS,
+    direct_reads::IMPORTS,
+    crate::statement_statistics::IMPORTS,
+];
 
 fn get_next_hooks() -> &'static NextHooks {
     NEXT_HOOKS.get().expect("the hooks are installed")

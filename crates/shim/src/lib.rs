@@ -81,6 +81,7 @@ mod slots;
 mod socket_loan;
 mod startup;
 mod statement_start;
+mod statement_statistics;
 mod system_v_memory;
 mod tasks;
 mod time_barrier;

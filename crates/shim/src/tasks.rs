@@ -51,6 +51,10 @@ unsafe extern "C" fn run_task(value: *mut *mut c_char, _: *mut *mut c_void, sour
             unsafe { sys::pgstat_before_server_shutdown(0, 0) };
             Ok(())
         }
+        b"write_statement_statistics" => {
+            crate::statement_statistics::write_file();
+            Ok(())
+        }
         b"fill_wal_page" => {
             crate::backend::log_noop_record(&[0; branchline_types::PAGE_SIZE]);
             Ok(())

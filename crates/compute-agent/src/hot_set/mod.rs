@@ -2,12 +2,14 @@
 
 mod catalog;
 mod encoding;
+mod follower;
 mod publisher;
 mod source;
 mod streams;
 mod warmer;
 mod window;
 
+pub use self::follower::follow_hot_sets;
 pub use self::publisher::HotSetPublisher;
 pub use self::source::PublishedHotSets;
 pub use self::warmer::{Warmer, WarmingLimits, WarmingService};

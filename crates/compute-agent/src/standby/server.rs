@@ -12,12 +12,15 @@ use branchline_types::{BranchId, Error, Lsn, PAGE_SIZE, Result};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
+use tokio_util::task::AbortOnDropHandle;
+use tracing::Instrument;
 
 use super::feed::{FEED_PORT, FeedSource, WalFeed};
 use super::wal_source::{PushedWal, WalSource};
 use crate::admin::FIRST_NORMAL_OID;
 use crate::confinement::DATA_DIRECTORY_ALIAS;
 use crate::directory::SOCKET_DIRECTORY;
+use crate::hot_set::follow_hot_sets;
 use crate::retirement::record_reader_pin;
 use crate::server::Server;
 use crate::server_factory::{ServerFactory, ServerSpec, StandbyKind, StartPoint};
@@ -98,6 +101,7 @@ pub struct Standby {
     pub(super) session: tokio_postgres::Client,
     capacities: Vec<i64>,
     writer_connected_at: Instant,
+    _hot_set_task: Option<AbortOnDropHandle<()>>,
     started_at: Instant,
     /// From the start until the cache was warm, which is what a restart would cost.
     pub(super) warming_time: OnceLock<Duration>,
@@ -170,6 +174,9 @@ impl Standby {
             // It can have the port of an earlier primary, whose former clients would read stale data.
             write_login_rules(&prepared.directory, false)?;
         }
+        if kind == StandbyKind::Replacement {
+            crate::statement_statistics::copy_from_primary(cluster, spec.branch, &prepared.directory).await;
+        }
         let listener = WalFeed::bind_listener(&prepared.directory)?;
         let source = format!("host={DATA_DIRECTORY_ALIAS}/{SOCKET_DIRECTORY} port={FEED_PORT} user=standby");
         let overrides: &[_] = if matches!(kind, StandbyKind::Replica { .. }) { &REPLICA_SETTINGS } else { &[] };
@@ -195,7 +202,13 @@ impl Standby {
         if let Err(error) = server.admin.execute_statements(LOAD_STATUS_FILES_SQL).await {
             tracing::warn!(%error, "the standby will fetch its status files on demand");
         }
+        let _hot_set_task = (kind == StandbyKind::Replacement).then(|| {
+            let warming = server.warmer.wait_until_complete();
+            let task = follow_hot_sets(cluster.context.clone(), spec.branch, server.shared.clone(), warming);
+            AbortOnDropHandle::new(tokio::spawn(task.in_current_span()))
+        });
         Ok(Self {
+            _hot_set_task,
             server,
             feed,
             writer,

@@ -31,10 +31,14 @@ async fn prepare_spare_backend(setup: &Setup) -> String {
     setup.servers[1].run_sql("select pid from pg_stat_activity where client_addr is not null and pid <> pg_backend_pid() and backend_type = 'client backend' and query like '%UNLISTEN%'").unwrap()
 }
 
-async fn switch_servers(setup: &Setup, connection: &Connection, spare_pid: &str) {
+async fn promote_standby(setup: &Setup) {
     setup.send_call(build_hold(HoldLimits::default(), TIMEOUT)).await;
     setup.servers[1].run_sql("select pg_promote()").unwrap();
     setup.send_call(ResumeConnections { branch: MAIN, server: Some(setup.get_address(1)) }).await;
+}
+
+async fn switch_servers(setup: &Setup, connection: &Connection, spare_pid: &str) {
+    promote_standby(setup).await;
     assert_eq!(connection.query_text("select pg_backend_pid()").await, spare_pid);
 }
 
@@ -81,7 +85,7 @@ async fn first_transaction_makes_no_trial_plan_and_plans_no_foreign_key_check() 
     repeat_sql(&connection, "execute add_order(1)").await;
 
     swap_servers(&setup, &connection).await;
-    // Warming may analyze no text of a user. The statement gets its generic plan at once, and so is planned only once.
+    // `EXECUTE` gets no warmed plan. The statement gets its generic plan at once, and so is planned only once.
     assert_eq!(count_planner_runs(&mut connection, "execute add_order(1)").await, (7, 0));
     assert_eq!(count_plans(&connection, "add_order").await, "5 1");
     assert_eq!(count_planner_runs(&mut connection, "execute add_order(1)").await, (6, 0));
@@ -209,4 +213,84 @@ async fn partition_key_is_inlined_with_the_settings_of_its_first_use() {
     repeat_sql(&connection, sql).await;
     swap_servers(&setup, &connection).await;
     assert_eq!(connection.query_text(sql).await, "tenant_events");
+}
+
+async fn execute_and_count_plans(connection: &mut Connection, statement: &tokio_postgres::Statement) -> usize {
+    while connection.events.try_recv().is_ok() {}
+    connection.client.execute(statement, &[&1]).await.unwrap();
+    let events = std::iter::from_fn(|| connection.events.try_recv().ok());
+    events.filter(|event| matches!(event, Ok(AsyncMessage::Notice(notice)) if notice.message() == "plan:")).count()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn first_bind_runs_no_planner() {
+    let (setup, mut connection) = start_with_schema("alter table items set (autovacuum_enabled = off)").await;
+    connection.run_sql("set client_min_messages = log; set debug_print_plan = on").await;
+    let statement = connection.client.prepare("update items set id = id where id = $1").await.unwrap();
+    assert_eq!(execute_and_count_plans(&mut connection, &statement).await, 1);
+    for _ in 0..REPETITION_COUNT {
+        execute_and_count_plans(&mut connection, &statement).await;
+    }
+    swap_servers(&setup, &connection).await;
+    connection.run_sql("begin isolation level repeatable read").await;
+    assert_eq!(execute_and_count_plans(&mut connection, &statement).await, 0);
+}
+
+/// The oracle is the same text, analyzed anew in the transaction of the statement's first use.
+#[tokio::test(flavor = "multi_thread")]
+async fn first_use_of_warmed_plan_equals_a_new_analysis() {
+    use rand::prelude::*;
+    const QUERY: &str = "select concat(date '1/2/2027' - date '2027-01-01', 1 = null, '{NULL}'::text[], \
+        extract(epoch from timestamptz '2027-01-01'), (select count(*) from hidden.notes))";
+    const SETTINGS: [(&str, &str); 5] = [
+        ("datestyle", "dmy"),
+        ("transform_null_equals", "on"),
+        ("array_nulls", "off"),
+        ("timezone", "Asia/Tokyo"),
+        ("role", "pg_monitor"),
+    ];
+    fn choose_change(random: &mut StdRng) -> String {
+        let (name, value) = SETTINGS.choose(random).unwrap();
+        match random.random_range(0..5) {
+            0 => format!("set {name} = '{value}'"),
+            1 => format!("set local {name} = '{value}'"),
+            2 => format!("select set_config('{name}', '{value}', {})", random.random::<bool>()),
+            3 => format!("reset {name}"),
+            _ => "select".to_owned(),
+        }
+    }
+
+    let (setup, _) =
+        start_with_schema("create schema hidden; create table hidden.notes (); grant select on hidden.notes to public")
+            .await;
+    let mut sessions = Vec::new();
+    for seed in 0..32 {
+        let (mut random, connection) = (StdRng::seed_from_u64(seed), setup.connect().await);
+        let statement = connection.client.prepare(QUERY).await.unwrap();
+        let change = connection.client.prepare(&choose_change(&mut random)).await.unwrap();
+        let name =
+            connection.query_text("select name from pg_prepared_statements where statement like '%concat%'").await;
+        repeat_sql(&connection, &choose_change(&mut random)).await;
+        sessions.push((seed, random, connection, statement, change, name));
+    }
+    prepare_spare_backend(&setup).await;
+    for (_, random, connection, ..) in &mut sessions {
+        connection.run_sql(&choose_change(random)).await;
+    }
+    promote_standby(&setup).await;
+    for (seed, mut random, connection, statement, change, name) in sessions {
+        let client = &connection.client;
+        let read_result = |result: Result<tokio_postgres::Row, tokio_postgres::Error>| {
+            result.map(|row| row.get::<_, String>(0)).map_err(|error| error.code().cloned())
+        };
+        connection.run_sql("begin").await;
+        client.execute(&change, &[]).await.unwrap();
+        connection.run_sql("savepoint first_use").await;
+        let actual = read_result(match random.random_ratio(1, 4) {
+            true => client.query_one(&format!("execute {name}"), &[]).await,
+            false => client.query_one(&statement, &[]).await,
+        });
+        connection.run_sql("rollback to first_use").await;
+        assert_eq!(actual, read_result(client.query_one(QUERY, &[]).await), "seed={seed}");
+    }
 }

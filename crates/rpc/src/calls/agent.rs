@@ -294,6 +294,14 @@ pub struct FillWalPage {
 }
 define_call!(FillWalPage => ());
 
+/// Returns a part of the primary's `pg_stat_statements` file in Base64, which is empty at the end. Offset 0 writes the file anew.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct ReadStatementStatistics {
+    pub branch: BranchId,
+    pub offset: u64,
+}
+define_call!(ReadStatementStatistics => String);
+
 pub const BRANCH_OWNER_ROLE: &str = "branch_owner";
 
 /// Gives [`BRANCH_OWNER_ROLE`] the SCRAM `verifier` on this branch. A repeated call changes nothing.

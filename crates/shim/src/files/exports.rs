@@ -308,6 +308,9 @@ export_functions! {
     }
 
     fn [unlink] (path: *const c_char) -> c_int {
+        if crate::statement_statistics::must_keep_file(path) {
+            return 0;
+        }
         let preparation = parse_data_path(path).map_or(Ok(()), paths::prepare_removal);
         continue_call(preparation, || shrink_file(path, 0, || syscall(libc::SYS_unlinkat, AT_FDCWD, path, 0)))
     }

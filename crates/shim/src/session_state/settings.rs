@@ -131,6 +131,14 @@ pub fn list_session_settings() -> Vec<Setting> {
     list_settings(sys::PGC_S_SESSION..=sys::PGC_S_SESSION)
 }
 
+/// Covers every source but the server's configuration, which only a reload changes.
+pub fn hash_settings() -> u64 {
+    let settings = list_settings(sys::PGC_S_GLOBAL..=sys::PGC_S_SESSION);
+    // Each promotion changes this one.
+    let settings = settings.iter().filter(|setting| *setting.name != *c"in_hot_standby");
+    crate::warming::compute_hash(Vec::from_iter(settings.map(|setting| (&setting.name, &setting.value))))
+}
+
 /// Returns the session's settings as a rollback would leave them, or `None` if the open transaction has replaced the
 /// value of one.
 pub fn list_committed_settings() -> Option<Vec<Setting>> {

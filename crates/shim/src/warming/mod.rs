@@ -3,8 +3,8 @@
 //! A backend reports its [`CacheProfile`] with its session state, and the gateway passes it to the spare backend. Warming
 //! runs no statement and no function of a user, and whatever fails only stays cold.
 //!
-//! It also analyzes no text of a user. The result would depend on the role and the settings, and those of the next use are
-//! unknown: a transaction or a calling function can set its own.
+//! The analysis of a user's text depends on the role and the settings, and a transaction or a calling function can set its
+//! own. So only `statements` analyzes any, and it checks both before the first use.
 
 #![allow(unsafe_code)]
 
@@ -13,6 +13,7 @@ mod foreign_keys;
 mod memory;
 mod plans;
 mod relations;
+mod statements;
 mod status_files;
 mod steps;
 mod types;
@@ -25,6 +26,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use branchline_session_protocol::{CacheProfile, StateChange, decode_message, encode_message};
 
 pub use self::catalogs::locate_catalog_caches;
+pub use self::statements::{check_unused_plans, observe_command, remove_dropped_plans};
 pub use self::status_files::load_status_files;
 use self::steps::StepRunner;
 
@@ -36,7 +38,7 @@ const MAX_REPORT_INTERVAL: u64 = 2048;
 static PENDING_PROFILE: Mutex<Option<CacheProfile>> = Mutex::new(None);
 
 /// Another build of the shim can compute other hashes, which only leaves plans cold.
-fn compute_hash(value: impl Hash) -> u64 {
+pub fn compute_hash(value: impl Hash) -> u64 {
     BuildHasherDefault::<DefaultHasher>::default().hash_one(value)
 }
 
@@ -66,7 +68,7 @@ pub fn request_warming(profile: &[u8]) {
 }
 
 /// No transaction may be open.
-pub fn run_requested_warming() {
+pub fn run_requested_warming(hash_settings: statements::HashSettings) {
     let Some(profile) = PENDING_PROFILE.lock().expect("a panic aborts").take() else { return };
     let runner = StepRunner::start();
     catalogs::load_entries(&runner, &profile.catalog_entries);
@@ -76,6 +78,7 @@ pub fn run_requested_warming() {
         foreign_keys::prepare_checks(&runner, &triggers);
     }
     plans::restore_plans(&runner, &profile.plan_histories);
+    statements::plan_statements(&runner, &profile.plan_histories, hash_settings);
     // The first checksum detects the processor's features, which is slow in a virtual machine.
     std::hint::black_box(branchline_postgres_format::compute_crc32c(&[0; branchline_types::PAGE_SIZE]));
     memory::populate_page_tables(&runner);

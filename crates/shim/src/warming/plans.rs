@@ -43,7 +43,7 @@ static LIST_ADDRESS: LazyLock<usize> = LazyLock::new(|| {
 #[derive(Clone, Copy)]
 pub struct PlanSource(*mut CachedPlanSource);
 
-fn iterate_sources() -> impl Iterator<Item = PlanSource> {
+pub fn iterate_sources() -> impl Iterator<Item = PlanSource> {
     let head = ptr::with_exposed_provenance_mut(*LIST_ADDRESS);
     // SAFETY: the list has the saved plans, and the callers collect it before they change it.
     unsafe { iterate_linked_list(head, sys::PLAN_LINK_OFFSET) }.map(PlanSource)
@@ -64,7 +64,11 @@ impl PlanSource {
         unsafe { field.read_value(self.0) }
     }
 
-    fn count_uses(self) -> i64 {
+    pub fn get_address(self) -> usize {
+        self.0.addr()
+    }
+
+    pub fn count_uses(self) -> i64 {
         self.read_field(CachedPlanSource::num_custom_plans) + self.read_field(CachedPlanSource::num_generic_plans)
     }
 
@@ -79,6 +83,37 @@ impl PlanSource {
 
     fn is_prepared_statement(self) -> bool {
         self.read_field(CachedPlanSource::fixed_result)
+    }
+
+    /// `Bind` converts the parameters before it gets the plan, and a user's type can change a setting then.
+    pub fn can_plan_ahead(self) -> bool {
+        let tree = self.read_field(CachedPlanSource::raw_parse_tree);
+        let mut indexes = 0..self.read_field(CachedPlanSource::num_params) as usize;
+        // SAFETY: the source owns its parse tree, and an array of `num_params` types.
+        self.is_prepared_statement()
+            && !tree.is_null()
+            && unsafe {
+                sys::stmt_requires_parse_analysis(tree)
+                    && indexes.all(|index| {
+                        *self.read_field(CachedPlanSource::param_types).add(index) < sys::FirstNormalObjectId
+                    })
+            }
+    }
+
+    /// The next use analyzes and plans the statement again.
+    pub fn discard_analysis(self) {
+        // SAFETY: the source is live, and an invalidation makes the same change.
+        unsafe { CachedPlanSource::is_valid.write_value(self.0, false) }
+    }
+
+    /// Must run in a step.
+    pub fn build_generic_plan(self) {
+        // SAFETY: the source is live and saved. Without parameters, `GetCachedPlan` builds and keeps the generic plan.
+        unsafe {
+            let plan = sys::GetCachedPlan(self.0, ptr::null_mut(), ptr::null_mut(), ptr::null_mut());
+            sys::ReleaseCachedPlan(plan, ptr::null_mut());
+            CachedPlanSource::num_generic_plans.write_value(self.0, 0);
+        }
     }
 
     pub fn is_foreign_key_check(self) -> bool {
@@ -108,14 +143,9 @@ impl PlanSource {
     /// Must run in a step. The check's text is PostgreSQL's, has no literal, and qualifies every name.
     fn plan_foreign_key_check(self) {
         let flags = sys::SECURITY_LOCAL_USERID_CHANGE | sys::SECURITY_NOFORCE_RLS;
-        // SAFETY: a check runs as its table's owner, with these flags, and the end of the step restores both. The source is
-        // live and saved. Without parameters, `GetCachedPlan` builds and keeps the generic plan.
-        unsafe {
-            sys::SetUserIdAndSecContext(self.read_field(CachedPlanSource::rewriteRoleId), flags);
-            let plan = sys::GetCachedPlan(self.0, ptr::null_mut(), ptr::null_mut(), ptr::null_mut());
-            sys::ReleaseCachedPlan(plan, ptr::null_mut());
-            CachedPlanSource::num_generic_plans.write_value(self.0, 0);
-        }
+        // SAFETY: a check runs as its table's owner, with these flags, and the end of the step restores both.
+        unsafe { sys::SetUserIdAndSecContext(self.read_field(CachedPlanSource::rewriteRoleId), flags) };
+        self.build_generic_plan();
     }
 }
 

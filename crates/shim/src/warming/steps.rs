@@ -35,6 +35,8 @@ impl StepRunner {
             let executor_hook = (&raw mut sys::ExecutorStart_hook).replace(Some(refuse_execution));
             let lock_timeout = (&raw mut sys::LockTimeout).replace(LOCK_TIMEOUT_MILLISECONDS);
             let was_exiting_on_error = (&raw mut sys::ExitOnAnyError).replace(false);
+            // The gateway would deliver a step's notices to the client.
+            let message_level = (&raw mut sys::client_min_messages).replace(sys::ERROR);
             let planner_hook = sys::planner_hook;
             let exception_stack = sys::PG_exception_stack;
             let context_stack = sys::error_context_stack;
@@ -52,6 +54,7 @@ impl StepRunner {
             sys::PG_exception_stack = exception_stack;
             sys::error_context_stack = context_stack;
             sys::planner_hook = planner_hook;
+            sys::client_min_messages = message_level;
             sys::ExitOnAnyError = was_exiting_on_error;
             sys::LockTimeout = lock_timeout;
             sys::ExecutorStart_hook = executor_hook;
