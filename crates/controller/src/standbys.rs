@@ -5,6 +5,7 @@ use branchline_types::{BranchId, PAGE_SIZE};
 
 use crate::api;
 use crate::controller::Controller;
+use crate::replicas::{find_failure, find_start_time};
 
 pub const MAX_STANDBY_COUNT: u64 = 1;
 /// From a restore's request until its server has connections, apart from warming.
@@ -18,6 +19,23 @@ pub fn find_usable_standby<'a>(controller: &Controller, compute: &'a ComputeReco
             && !status.is_some_and(|status| status.is_faulty())
             && crate::dependencies::build_host_filter(controller, compute.branch)(&standby.node)
     })
+}
+
+/// Returns the servers that a failover can promote, the best first: the standby, and then the replicas that are like the primary.
+pub fn list_successors<'a>(controller: &Controller, compute: &'a ComputeRecord) -> Vec<&'a ComputeSpec> {
+    let (branch, primary) = (compute.branch, compute.get_primary());
+    let is_matching = crate::dependencies::build_host_filter(controller, branch);
+    let replicas = compute.iterate_replicas().filter(|replica| {
+        let spec = &replica.spec;
+        (replica.cache_bytes, replica.retirement_deadline) == (None, None)
+            && spec.node != primary.node
+            && spec.postgres_directory == primary.postgres_directory
+            && controller.nodes.get_record(&spec.node).is_some_and(|node| node.is_eligible_for(NodeRole::ComputeAgent))
+            && find_start_time(controller, branch, replica).is_some()
+            && find_failure(controller, branch, replica).is_none()
+            && is_matching(&spec.node)
+    });
+    find_usable_standby(controller, compute).into_iter().chain(replicas.map(|replica| &replica.spec)).collect()
 }
 
 /// Like `find_usable_standby`, but it ignores a storage fault that the primary's host has too. Such a fault is that of a

@@ -11,7 +11,7 @@ use crate::controller::Controller;
 use crate::liveness::{Lease, Liveness, LossCause, MoveLimits};
 use crate::observer::{assess_server, compare_hosts, fetch_lease};
 use crate::placement::{self, Priority};
-use crate::standbys::find_usable_standby;
+use crate::standbys::list_successors;
 use crate::swap::build_abandonment;
 
 /// Bounds the probes for a server that stays.
@@ -78,9 +78,10 @@ pub async fn replace_lost_server(
         if !may_move(&limits, cause) {
             return Ok(());
         }
-        let primary = match find_usable_standby(controller, current) {
-            Some(standby) if hosts.is_none_or(|hosts| hosts.contains(&standby.node)) => standby.clone(),
-            _ => {
+        let mut successors = list_successors(controller, current).into_iter();
+        let primary = match successors.find(|spec| hosts.is_none_or(|hosts| hosts.contains(&spec.node))) {
+            Some(successor) => successor.clone(),
+            None => {
                 let node = placement::reserve_compute_agent(
                     controller,
                     branch,
