@@ -20,6 +20,8 @@ tests:
       - { series: branchline_certificate_expiry_timestamp_seconds, values: 9000000x9 2000000x90 }
       - { series: 'branchline_expected_time_to_full_speed_seconds{database="shop"}', values: 60x9 61x90 }
       - { series: branchline_endpoint_archiving_paused, values: 0x9 1x90 }
+      - { series: branchline_missing_replicas, values: 0x9 1x90 }
+      - { series: branchline_replica_wait_microseconds, values: 500x9 500000x90 }
       - { series: branchline_missing_standbys, values: 0x9 1x90 }
       - { series: branchline_endpoint_behind_seconds, values: 0x9 60+60x90 }
       - { series: branchline_mismatched_servers, values: 0x9 1x90 }
@@ -45,6 +47,8 @@ tests:
           - { labels: '{alertname="HostMismatch"}', value: 1 }
           - { labels: '{alertname="LogRedundancyReduced"}', value: 1 }
           - { labels: '{alertname="NodeUnreachable"}', value: 1 }
+          - { labels: '{alertname="ReplicaLagging"}', value: 1 }
+          - { labels: '{alertname="ReplicaMissing"}', value: 1 }
           - { labels: '{alertname="RestoresAtRisk"}', value: 1 }
           - { labels: '{alertname="ScheduledJobsPaused"}', value: 1 }
           - { labels: '{alertname="SlowRestoreExpected"}', value: 1 }

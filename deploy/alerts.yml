@@ -74,6 +74,14 @@ groups:
         expr: min by (database) (branchline_missing_standbys) > 0
         for: 30m
         labels: { severity: ticket }
+      - alert: ReplicaMissing
+        expr: min by (database, endpoint) (branchline_missing_replicas) > 0
+        for: 5m
+        labels: { severity: ticket }
+      - alert: ReplicaLagging
+        expr: max by (database, endpoint, host) (branchline_replica_wait_microseconds) > 50000
+        for: 5m
+        labels: { severity: page }
       - alert: ArchivingAwaitsSwap
         expr: max by (database) (branchline_endpoint_archiving_paused) == 1
         for: 15m

@@ -301,6 +301,8 @@ pub struct SessionCheck {
 pub enum ConnectionPath {
     /// Through a gateway, to `main` or its endpoint `writes`.
     Gateway,
+    /// Through a gateway, to a replica of `main`.
+    Replica,
     /// To a process that is or was the server of `main`.
     Direct { node: String, pid: i32 },
     /// Through a gateway, to wherever the endpoint `reads` points.

@@ -84,6 +84,9 @@ struct RunArguments {
     /// Give the database a standing standby
     #[arg(long)]
     standby: bool,
+    /// Give the database an endpoint with this many replicas, and `reads` one
+    #[arg(long, default_value_t = 0, value_name = "COUNT")]
+    replicas: usize,
     /// Writers that do not pause, in addition to the other clients' few hundred commits a second
     #[arg(long, default_value_t = 0, value_name = "COUNT")]
     writers: usize,
@@ -127,6 +130,7 @@ async fn main() -> Result<ExitCode> {
         has_slots: !run.no_slots,
         has_local_gateway: run.local_gateway,
         has_standby: run.standby,
+        replica_count: run.replicas,
         seed: run.seed,
         duration: run.duration,
         recovery_timeout: run.recovery_timeout,
@@ -140,6 +144,7 @@ async fn main() -> Result<ExitCode> {
             if kinds.is_empty() {
                 kinds = FaultKind::list_all();
                 kinds.retain(|kind| (namespaces || !kind.needs_namespaces()) && (run.standby || !kind.needs_standby()));
+                kinds.retain(|kind| run.replicas > 0 || !kind.needs_replicas());
             }
             record_history(
                 build_options(run, nodes.get_command_line()),

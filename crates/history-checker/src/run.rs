@@ -16,6 +16,7 @@ use crate::clients::branches::BranchCommand;
 use crate::clients::command_line::CommandLine;
 use crate::clients::hot_rows::UpdateStyle;
 use crate::clients::local_gateway::{LocalGateway, find_free_port};
+use crate::clients::replicas::REPLICA_ENDPOINT;
 use crate::clients::slots::SlotConsumer;
 use crate::clients::tls::TlsSettings;
 use crate::clients::traffic::Workload;
@@ -28,6 +29,7 @@ use crate::history::{
 const RETENTION: Duration = Duration::from_secs(20);
 /// More would spend most of their time waiting for row locks.
 const CONTINUOUS_WRITERS_PER_GROUP: usize = 4;
+const READERS_PER_REPLICA: usize = 3;
 
 pub struct RunOptions {
     pub command_line: CommandLine,
@@ -49,6 +51,8 @@ pub struct RunOptions {
     pub hot_writer_count: usize,
     /// Creates the first database with `--standbys 1`.
     pub has_standby: bool,
+    /// Gives the first database an endpoint with this many replicas. If there are any, `reads` gets one too.
+    pub replica_count: usize,
     /// Determines the faults and the clients' choices, but not their timing.
     pub seed: u64,
     pub duration: Duration,
@@ -94,6 +98,10 @@ pub async fn record_history(options: RunOptions, faults: Faults) -> Result<()> {
     flags.extend(options.has_slots.then_some("--set=wal_level=logical"));
     flags.extend(options.has_standby.then_some("--standbys=1"));
     create_database(&clients, &clients.database, options.data_megabytes, &flags).await?;
+    if options.replica_count > 0 {
+        let result = clients.create_replicas(options.replica_count).await;
+        result.map_err(|error| anyhow!("creating the replicas: {}", error.message))?;
+    }
     let first_move_target = clients.move_writes_to_new_branch().await.context("moving the endpoint `writes`")?;
     let mut local_gateway = match clients.local_gateway_port {
         Some(port) => Some(LocalGateway::start_process(&clients, port).await?),
@@ -108,6 +116,7 @@ pub async fn record_history(options: RunOptions, faults: Faults) -> Result<()> {
     let mut tasks = spawn_traffic(&clients, options.continuous_writer_count, &mut random).await?;
     let other_tasks = spawn_sequence_clients_and_long_readers(&clients, options.seed).await?;
     let hot_row_tasks = spawn_hot_row_clients(&clients, options.hot_writer_count, options.seed).await?;
+    let replica_tasks = spawn_replica_readers(&clients, options.replica_count, options.seed).await?;
     let mut fork_random = || StdRng::from_rng(&mut random);
     tasks.spawn(clients.clone().run_direct_clients(fork_random()));
 
@@ -128,6 +137,7 @@ pub async fn record_history(options: RunOptions, faults: Faults) -> Result<()> {
                     awaits_healing: true,
                     swap_faults: SwapFaultQueue::new(swap_steps.clone()),
                     has_standby: options.has_standby,
+                    has_replicas: options.replica_count > 0,
                 }
                 .run_schedule(kinds, options.duration)
                 .await?
@@ -151,7 +161,7 @@ pub async fn record_history(options: RunOptions, faults: Faults) -> Result<()> {
         clients.run_restore_client(fork_random()),
         clients.run_cleanup_client(fork_random()),
     );
-    tokio::join!(tasks.join_all(), other_tasks.join_all(), hot_row_tasks.join_all());
+    tokio::join!(tasks.join_all(), other_tasks.join_all(), hot_row_tasks.join_all(), replica_tasks.join_all());
     fault_result.and(gateway_result)?;
     clients.record_appended_rows(&clients.database, MAIN_BRANCH).await;
     for branch in move_targets {
@@ -236,6 +246,15 @@ async fn spawn_sequence_clients_and_long_readers(clients: &Arc<Clients>, seed: u
         (&[&clients.database, "--endpoint=reads"], &[RepeatableReads, RepeatableReads, CommittedReads]),
     ];
     spawn_workloads(clients, &workloads_by_uri, &mut StdRng::seed_from_u64(seed)).await
+}
+
+async fn spawn_replica_readers(clients: &Arc<Clients>, replica_count: usize, seed: u64) -> Result<JoinSet<()>> {
+    if replica_count == 0 {
+        return Ok(JoinSet::new());
+    }
+    let workloads = vec![Workload::ReplicaReads; READERS_PER_REPLICA * replica_count];
+    let uri_arguments = [&clients.database, "--endpoint", REPLICA_ENDPOINT];
+    spawn_workloads(clients, &[(&uri_arguments, &workloads)], &mut StdRng::seed_from_u64(seed)).await
 }
 
 async fn spawn_hot_row_clients(clients: &Arc<Clients>, writer_count: usize, seed: u64) -> Result<JoinSet<()>> {

@@ -11,6 +11,7 @@ const DASHBOARD: &str = include_str!("../../../../deploy/dashboard.json");
 async fn every_metric_of_an_alert_or_panel_is_exported() {
     let cluster = TestCluster::start_with_arguments(&["--tls"]).await;
     cluster.create_database("shop", &[]).await;
+    cluster.run_json(&["endpoint", "update", "shop", "reads", "--replicas=1"]).await;
     let _client = cluster.connect_to_branch("shop").await;
     let text = format!("{RULES}{}", serde_json::from_str::<serde_json::Value>(DASHBOARD).unwrap());
     let words = text.split(|character: char| !character.is_ascii_alphanumeric() && character != '_');

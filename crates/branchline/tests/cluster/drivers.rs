@@ -60,11 +60,28 @@ mod other_languages {
 
     const SOURCE_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/drivers");
     const INSTALL_DIRECTORY: &str = concat!(env!("CARGO_TARGET_TMPDIR"), "/drivers");
+    const PYTHON: &str = concat!(env!("CARGO_TARGET_TMPDIR"), "/drivers/python/bin/python");
 
     async fn run_program(command: &mut Command, uri: String) -> String {
         let output = capture_output(command.current_dir(SOURCE_DIRECTORY).env("DATABASE_URI", uri)).await;
         assert_eq!(output.exit_code, Some(0), "{}", output.stderr);
         output.stdout.trim().to_owned()
+    }
+
+    async fn run_through_pgbouncer(entry: String, client: &mut Command) -> String {
+        let directory = branchline_runtime::create_postgres_temp_directory().unwrap();
+        let port = branchline_runtime::reserve_ports(directory.path(), 1).unwrap()[0];
+        let settings = format!("listen_addr = 127.0.0.1\nlisten_port = {port}\nunix_socket_dir =\nauth_type = any");
+        let path = directory.path().join("pgbouncer.ini");
+        std::fs::write(&path, format!("[databases]\nshop = {entry}\n[pgbouncer]\n{settings}\n")).unwrap();
+        let mut command = Command::new("/usr/sbin/pgbouncer");
+        if let Some((user_id, group_id)) = branchline_runtime::get_postgres_user() {
+            command.uid(user_id).gid(group_id);
+        }
+        let _pgbouncer = command.arg(&path).kill_on_drop(true).spawn().unwrap();
+        let uri = format!("postgresql://app@127.0.0.1:{port}/shop");
+        wait_until("PgBouncer accepts a login", async || connect_to_uri(&uri).await.is_ok()).await;
+        run_program(client, uri).await
     }
 
     async fn check_program(driver: &str, command: &mut Command) {
@@ -112,20 +129,7 @@ mod other_languages {
     #[ignore = "needs tests/drivers/prepare"]
     async fn pgbouncer_survives_swaps() {
         check_swaps("psycopg", "pgbouncer", async |entry| {
-            let directory = branchline_runtime::create_postgres_temp_directory().unwrap();
-            let port = branchline_runtime::reserve_ports(directory.path(), 1).unwrap()[0];
-            let settings = format!("listen_addr = 127.0.0.1\nlisten_port = {port}\nunix_socket_dir =\nauth_type = any");
-            let path = directory.path().join("pgbouncer.ini");
-            std::fs::write(&path, format!("[databases]\nshop = {entry}\n[pgbouncer]\n{settings}\n")).unwrap();
-            let mut command = Command::new("/usr/sbin/pgbouncer");
-            if let Some((user_id, group_id)) = branchline_runtime::get_postgres_user() {
-                command.uid(user_id).gid(group_id);
-            }
-            let _pgbouncer = command.arg(&path).kill_on_drop(true).spawn().unwrap();
-            let uri = format!("postgresql://app@127.0.0.1:{port}/shop");
-            wait_until("PgBouncer accepts a login", async || connect_to_uri(&uri).await.is_ok()).await;
-            let mut client = Command::new(format!("{INSTALL_DIRECTORY}/python/bin/python"));
-            run_program(client.arg("psycopg_client.py"), uri).await
+            run_through_pgbouncer(entry, Command::new(PYTHON).arg("psycopg_client.py")).await
         })
         .await;
     }
@@ -135,5 +139,65 @@ mod other_languages {
     async fn jdbc_survives_swaps() {
         let class_path = format!("{INSTALL_DIRECTORY}/java:{INSTALL_DIRECTORY}/java/*");
         check_program("jdbc", Command::new("java").args(["-cp", &class_path, "JdbcClient"])).await;
+    }
+
+    #[tokio::test]
+    #[ignore = "needs tests/drivers/prepare"]
+    async fn drivers_read_their_commits_on_replicas_that_are_replaced() {
+        const SCHEMA: &str = "
+            CREATE TABLE control AS SELECT 0 AS number, false AS should_stop;
+            CREATE TABLE reads (replica text);
+            CREATE VIEW observation AS SELECT number, current_setting('app.driver'),
+                CASE WHEN (pg_stat_file('standby.signal', true)).size IS NOT NULL
+                THEN pg_postmaster_start_time()::text END, should_stop FROM control";
+        let cluster = TestCluster::start().await;
+        cluster.create_database("shop", &[]).await;
+        cluster.run_json(&["endpoint", "create", "shop", "reports", "--replicas=1"]).await;
+        let fetch_uri = async |endpoint, database, format| {
+            let arguments = ["uri", "shop", "--endpoint", endpoint, "--database", database, "--format", format];
+            get_text(&cluster.run_json(&arguments).await["uri"])
+        };
+        let mut observers = Vec::new();
+        for driver in ["psycopg", "jdbc", "pgbouncer"] {
+            cluster.run_sql("shop", &format!("CREATE DATABASE {driver}")).await;
+            let observer = connect_to_uri(&fetch_uri("writes", driver, "libpq").await).await.unwrap();
+            observer.batch_execute(SCHEMA).await.unwrap();
+            observers.push(observer);
+        }
+        let [mut psycopg, mut pooled_psycopg, mut jdbc] = [PYTHON, PYTHON, "java"].map(Command::new);
+        psycopg.arg("psycopg_reader.py").env("WRITER_URI", fetch_uri("writes", "psycopg", "psycopg").await);
+        pooled_psycopg.arg("psycopg_reader.py").env("WRITER_URI", fetch_uri("writes", "pgbouncer", "psycopg").await);
+        let class_path = format!("{INSTALL_DIRECTORY}/java:{INSTALL_DIRECTORY}/java/*");
+        jdbc.args(["-cp", &class_path, "JdbcReader"]).env("WRITER_URI", fetch_uri("writes", "jdbc", "jdbc").await);
+        let replace_servers = async {
+            for replica_count in [1_i64, 2] {
+                if replica_count > 1 {
+                    cluster.run_json(&["swap", "--all"]).await;
+                }
+                let has_read =
+                    "SELECT count(*) = $1 FROM (SELECT FROM reads GROUP BY replica HAVING count(replica) > 20)";
+                for observer in &observers {
+                    wait_until("the client reads on this replica", async || {
+                        observer.query_one(has_read, &[&replica_count]).await.unwrap().get(0)
+                    })
+                    .await;
+                }
+            }
+            for observer in &observers {
+                observer.batch_execute("UPDATE control SET should_stop = true").await.unwrap();
+            }
+        };
+        let (psycopg_count, jdbc_count, pooled_count, ()) = tokio::join!(
+            run_program(&mut psycopg, fetch_uri("reports", "psycopg", "psycopg").await),
+            run_program(&mut jdbc, fetch_uri("reports", "jdbc", "jdbc").await),
+            run_through_pgbouncer(fetch_uri("reports", "pgbouncer", "pgbouncer").await, &mut pooled_psycopg),
+            replace_servers
+        );
+        for (observer, count) in observers.iter().zip([psycopg_count, jdbc_count, pooled_count]) {
+            assert_eq!(
+                observer.query_one("SELECT count(*)::text FROM reads", &[]).await.unwrap().get::<_, &str>(0),
+                count
+            );
+        }
     }
 }

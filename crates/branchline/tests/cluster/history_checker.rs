@@ -49,6 +49,12 @@ async fn guarantees_hold_while_standbys_fail() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn no_replica_read_is_stale() {
+    let kinds = [PauseAllReplay, SwapServer, PauseAgent, KillReplica, PauseReplicaAgent];
+    check_guarantees("replica-history.jsonl", &[], &kinds).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn no_output_reveals_a_lost_update_of_a_hot_row() {
     let kinds = [LoseLogTail, LoseLogTail, LoseLogTail, LoseUnreplicatedWrites];
     check_guarantees("hot-row-history.jsonl", &["--link-delay=4ms"], &kinds).await;
@@ -71,6 +77,7 @@ async fn check_guarantees(history_name: &str, cluster_flags: &[&str], kinds: &[F
     // The file stays if the test fails.
     let history_path = Path::new(env!("CARGO_TARGET_TMPDIR")).join(history_name);
     let has_hot_rows = kinds.contains(&LoseLogTail);
+    let has_replicas = kinds.iter().any(|kind| kind.needs_replicas());
     let options = RunOptions {
         command_line: nodes.get_command_line(),
         history_path: history_path.clone(),
@@ -83,6 +90,7 @@ async fn check_guarantees(history_name: &str, cluster_flags: &[&str], kinds: &[F
         has_local_gateway: has_hot_rows,
         has_slots: !has_hot_rows,
         has_standby: kinds.iter().any(|kind| kind.needs_standby()),
+        replica_count: if has_replicas { 2 } else { 0 },
         seed: SEED,
         duration: Duration::ZERO,
         recovery_timeout: TIMEOUT,
@@ -95,5 +103,6 @@ async fn check_guarantees(history_name: &str, cluster_flags: &[&str], kinds: &[F
     .unwrap();
     let report = check_history(&read_history(&history_path).unwrap(), Duration::ZERO);
     assert!(report.violations.is_empty(), "seed {SEED}, history {}:\n{report}", history_path.display());
+    assert_eq!(report.event_counts.contains_key("reads, Replica"), has_replicas, "{report}");
     std::fs::remove_file(history_path).unwrap();
 }

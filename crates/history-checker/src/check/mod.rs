@@ -81,7 +81,7 @@ pub fn check_history(events: &[Event], clock_skew: Duration) -> Report {
             |problem| format!("{:?} read at {}: {problem}", read.path, format_time(read.interval.start));
         if let Err((guarantee, problem)) = order.check_consistency(&read.counters) {
             report.add_violation(guarantee, describe_read(problem));
-        } else if matches!(read.path, ConnectionPath::Gateway | ConnectionPath::Direct { .. })
+        } else if matches!(read.path, ConnectionPath::Gateway | ConnectionPath::Replica | ConnectionPath::Direct { .. })
             && let Err(problem) = order.check_time_bounds(&read.counters, read.interval)
         {
             report.add_violation(Guarantee::FreshReads, describe_read(problem));

@@ -14,7 +14,7 @@ pub(super) fn check_endpoint_reads(events: &[Event], order: &CommitOrder, branch
         let transaction_start = match read.path {
             ConnectionPath::ReadsEndpoint => read.interval,
             ConnectionPath::OpenTransaction(interval) => interval,
-            ConnectionPath::Gateway | ConnectionPath::Direct { .. } => continue,
+            ConnectionPath::Gateway | ConnectionPath::Replica | ConnectionPath::Direct { .. } => continue,
         };
         let candidates = list_possible_branches(&changes, transaction_start);
         let explains_read = |&branch: &&str| match branch {

@@ -134,7 +134,9 @@ fn two_acknowledgements_of_one_value_show_two_writers() {
 
 #[test]
 fn read_sees_commits_acknowledged_before_it() {
-    for path in [ConnectionPath::Gateway, ConnectionPath::Direct { node: "host".to_owned(), pid: 1 }] {
+    for path in
+        [ConnectionPath::Gateway, ConnectionPath::Replica, ConnectionPath::Direct { node: "host".to_owned(), pid: 1 }]
+    {
         assert_violations(vec![build_read(path.clone(), 205, 1), build_read(path.clone(), 205, 2)], &[]);
         assert_violations(vec![build_read(path, 211, 1)], &[FreshReads]);
     }

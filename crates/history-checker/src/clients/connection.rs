@@ -30,7 +30,9 @@ const INCREMENT_COUNTER: &str = "
     INSERT INTO entries SELECT $1, value, $2, md5(value::text) FROM updated
     RETURNING value, pg_current_xact_id()::text::bigint, (pg_current_wal_insert_lsn() - '0/0')::bigint";
 const READ_POSTMASTER_PID: &str = r"SELECT split_part(pg_read_file('postmaster.pid'), E'\n', 1)::int";
-const READ_COUNTERS: &str = "SELECT value, transaction_id FROM counters ORDER BY id";
+/// `pg_is_in_recovery()` is true on every read-only endpoint, so it does not identify a replica.
+const READ_COUNTERS: &str =
+    "SELECT value, transaction_id, (pg_stat_file('standby.signal', true)).size IS NOT NULL FROM counters ORDER BY id";
 const READ_SNAPSHOT: &str = "
     SELECT value, transaction_id, coalesce(entry_count, 0), coalesce(checksum, 0), ARRAY(SELECT branch FROM markers),
         abs(slot_count - coalesce(correct_slot_count, 0))
@@ -230,8 +232,13 @@ impl Session {
     }
 
     pub async fn read_counters(&self) -> Result<Vec<Counter>, ClientError> {
+        Ok(self.read_counters_and_role().await?.0)
+    }
+
+    /// Also returns whether a replica has answered.
+    pub async fn read_counters_and_role(&self) -> Result<(Vec<Counter>, bool), ClientError> {
         let rows = run_with_timeout(STATEMENT_TIMEOUT, self.connection.client.query(&self.read_counters, &[])).await?;
-        Ok(rows.iter().map(parse_counter).collect())
+        Ok((rows.iter().map(parse_counter).collect(), rows.iter().any(|row| row.get(2))))
     }
 }
 

@@ -10,6 +10,7 @@ pub(crate) mod hot_rows;
 pub(crate) mod local_gateway;
 pub(crate) mod long_reads;
 pub(crate) mod operator;
+pub(crate) mod replicas;
 pub(crate) mod sequences;
 pub(crate) mod session_state;
 pub(crate) mod slots;

@@ -30,6 +30,7 @@ pub(crate) enum Workload {
     HotUpdates(UpdateStyle),
     HotOutputs(OutputKind),
     Reads(ConnectionPath),
+    ReplicaReads,
     RepeatableReads,
     /// Several reads in each READ COMMITTED transaction.
     CommittedReads,
@@ -98,6 +99,7 @@ impl Clients {
             Workload::Reads(path) => self.record_read(session, path.clone()).await,
             Workload::HotUpdates(style) => self.record_hot_update(&session.connection, *style, random).await,
             Workload::HotOutputs(kind) => self.record_hot_output(&session.connection, *kind, random).await,
+            Workload::ReplicaReads => self.record_replica_reads(session, random).await,
             Workload::RepeatableReads => self.record_repeatable_read(session, random).await,
             Workload::CommittedReads => self.record_committed_reads(session, random).await,
             Workload::SequenceValues(database) => {

@@ -114,6 +114,15 @@ pub enum FaultKind {
     EraseStandbyHost,
     RollBackStandbyHost,
     PartitionStandbyHost,
+    KillReplica,
+    PauseReplica,
+    /// Pauses the startup process of every replica, while their backends run
+    PauseAllReplay,
+    /// Pauses the agent of a replica, while its servers run
+    PauseReplicaAgent,
+    EraseReplicaHost,
+    /// Cuts a replica's host off from all nodes but the gateways
+    PartitionReplicaHost,
 }
 
 impl FaultKind {
@@ -123,6 +132,14 @@ impl FaultKind {
 
     pub fn needs_namespaces(self) -> bool {
         self.is_partition() || self.is_gradual() || matches!(self, Self::FailFsyncs | Self::FailQuorumFsyncs)
+    }
+
+    pub fn needs_replicas(self) -> bool {
+        use FaultKind::*;
+        matches!(
+            self,
+            KillReplica | PauseReplica | PauseAllReplay | PauseReplicaAgent | EraseReplicaHost | PartitionReplicaHost
+        )
     }
 
     pub fn needs_standby(self) -> bool {
@@ -171,6 +188,7 @@ impl FaultKind {
                 | CutPageServerEtcdLink
                 | CutObjectStoreLink
                 | PartitionNode
+                | PartitionReplicaHost
                 | PartitionStandbyHost
                 | PartitionRandomLinks
         )
@@ -194,6 +212,9 @@ impl FaultKind {
                 | PauseController
                 | KillEtcdMember
                 | PauseEtcdMember
+                | KillReplica
+                | PauseReplica
+                | PauseAllReplay
                 | KillStandby
                 | PauseStandby
                 | DelayObjectStore

@@ -14,6 +14,7 @@ mod network;
 mod nodes;
 mod overload;
 mod proxy;
+mod replica;
 mod standby;
 mod swap;
 
@@ -48,6 +49,7 @@ pub(crate) struct Injector<'a> {
     pub awaits_healing: bool,
     pub swap_faults: SwapFaultQueue,
     pub has_standby: bool,
+    pub has_replicas: bool,
 }
 
 impl Injector<'_> {
@@ -80,6 +82,9 @@ impl Injector<'_> {
         if self.has_standby && self.awaits_healing {
             self.wait_for_standby().await;
         }
+        if self.has_replicas && self.awaits_healing {
+            self.wait_for_replicas().await;
+        }
         let Some(server) = clients.retry_until_success("branch show", || clients.fetch_main_server()).await else {
             return Ok(());
         };
@@ -104,6 +109,7 @@ impl Injector<'_> {
             FaultKind::DrainNode => self.drain_node(&server).await?,
             FaultKind::CombineFaults => self.combine_faults(&server, unreliable_log_server).await?,
             FaultKind::KillControlPlane => self.kill_control_plane(&server, unreliable_log_server).await?,
+            _ if kind.needs_replicas() => self.inject_replica_fault(kind, &server).await?,
             _ if kind.needs_standby() => self.inject_standby_fault(kind, &server).await?,
             _ => {
                 let repairs = self.inject_fault(kind, &server, unreliable_log_server).await?;
@@ -293,6 +299,12 @@ impl Injector<'_> {
             | StallCommits
             | OverloadHost
             | CorruptHostWal
+            | KillReplica
+            | PauseReplica
+            | PauseAllReplay
+            | PauseReplicaAgent
+            | EraseReplicaHost
+            | PartitionReplicaHost
             | KillStandby
             | PauseStandby
             | PauseStandbyHost

@@ -4,17 +4,17 @@ use anyhow::Result;
 use rand::RngExt;
 use serde::Deserialize;
 
-use super::actions::Action;
+use super::actions::{Action, Repair};
 use super::network::RuleEditor;
 use super::{FaultKind, Injector};
 use crate::clients::direct::Server;
 use crate::history::{ClientError, Event};
 
-/// An element of `standbys` in `database show`. Only one that is ready has a `pid`.
+/// An element of `standbys` in `database show`, or a replica in `server list`. Only one that is ready has a `pid`.
 #[derive(Deserialize)]
 pub(super) struct Standby {
-    node: String,
-    pid: i32,
+    pub node: String,
+    pub pid: i32,
 }
 
 impl Injector<'_> {
@@ -28,12 +28,11 @@ impl Injector<'_> {
         clients.retry_until_success("wait for a standby", fetch_standby).await
     }
 
-    /// The primary's host is lost during the fault, right after it, or not at all. Restores run throughout.
     pub(super) async fn inject_standby_fault(&mut self, kind: FaultKind, server: &Server) -> Result<()> {
         let clients = self.clients;
         let Some(standby) = self.wait_for_standby().await else { return Ok(()) };
         let hosts = [self.find_node(&standby.node)?];
-        let mut repairs = match kind {
+        let repairs = match kind {
             FaultKind::KillStandby => self.kill_postmaster(standby.pid),
             FaultKind::PauseStandby => self.pause_postmaster(standby.pid),
             FaultKind::PauseStandbyHost => self.apply_action(Action::Pause, &hosts).await?,
@@ -46,9 +45,21 @@ impl Injector<'_> {
             }
             _ => unreachable!("{kind:?} is no fault of a standby"),
         };
+        self.hold_standby_fault(kind, repairs, &standby.node, server).await
+    }
+
+    /// The primary's host is lost during the fault, right after it, or not at all. Restores run throughout.
+    pub(super) async fn hold_standby_fault(
+        &mut self,
+        kind: FaultKind,
+        mut repairs: Vec<Repair>,
+        standby_node: &str,
+        server: &Server,
+    ) -> Result<()> {
+        let clients = self.clients;
         clients.sleep_randomly(&mut self.random, 0..2000).await;
         // A failover since the round began can have made the old primary's host the standby's.
-        if standby.node == server.node || self.random.random_ratio(1, 3) {
+        if standby_node == server.node || self.random.random_ratio(1, 3) {
             return self.hold_fault(kind, repairs).await;
         }
         if self.random.random_bool(0.5) {
