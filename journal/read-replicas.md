@@ -93,9 +93,23 @@ every redo function that cannot race with readers.
 
 In one logged swap, the timeline switch took 4 ms from the end of the old stream to the start of the new one.
 
+## Latency
+
+The target is one round trip plus 0.5 ms at p50, and plus 3 ms at p99, beside 12,000 write TPS. **These runs miss it.** They used a test build with
+TLS, 2,000 checked reads a second and 4 s each, alternately, on 16 cores of a machine with a load average of 100. No read was stale or failed.
+
+|Write TPS|Primary, p50 ms|Replica, p50 ms|Primary, p99 ms|Replica, p99 ms|
+|---|---|---|---|---|
+|1,000|0.7, 0.6, 0.8|1.9, 2.6, 3.4|3.5, 2.5, 3.6|6.2, 7.6, 9.7|
+|6,000|1.4, 1.2, 1.4|10.1, 1.9, 10.7|16, 15, 14|46, 51, 140|
+
+A request needs four wakeups for its index, and the WAL five before it is replayed, so scheduling delays add up. That cause is not proven. The next
+steps are a release build on a quiet machine, a higher priority for the walreceiver and the startup process, and a feed that writes the WAL files itself.
+
 ## Wrong guesses
 
-- 50 ms before a session moves, and 10 ms for conflicts, were planned. A swap's pause would then move every session, and DDL would cancel ordinary queries. They are 200 ms and 100 ms.
+- 50 ms before a session moves, and 10 ms for conflicts, were planned. A swap's pause would then move every session, and DDL would cancel ordinary queries. Conflicts
+  now wait 100 ms. With moves after 200 ms, one run on an overloaded machine served no read for a second, probably because all sessions logged in again. The limit is now 1 s, which a hung replica's sessions lose.
 - The agent's data port looked ready for use, but nodes only bind their ports. The first replica never got an index, and served nothing.
 
 ## Not done

@@ -16,9 +16,24 @@ use crate::postgres::{borrow_text, is_in_recovery, read_global, sys};
 
 static HAS_BEGUN_LOGIN: AtomicBool = AtomicBool::new(false);
 
+#[unsafe(no_mangle)]
+unsafe extern "C" fn sigprocmask(mode: c_int, mask: *const libc::sigset_t, old_mask: *mut libc::sigset_t) -> c_int {
+    crate::agent_slots::select_backend_type();
+    begin_login(mask);
+    // SAFETY: the arguments are the caller's. The two functions differ only in how they return an error.
+    unsafe {
+        let error_number = libc::pthread_sigmask(mode, mask, old_mask);
+        if error_number == 0 {
+            return 0;
+        }
+        *libc::__errno_location() = error_number;
+    }
+    -1
+}
+
 /// Runs before each change of the signal mask to `mask`. A backend unblocks signals just before `InitPostgres`, when it can
 /// write WAL and has not touched a catalog.
-pub fn begin_login(mask: *const libc::sigset_t) {
+fn begin_login(mask: *const libc::sigset_t) {
     let port = read_global!(MyProcPort);
     if mask.cast() != &raw const sys::UnBlockSig
         || port.is_null()

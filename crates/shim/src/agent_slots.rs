@@ -8,7 +8,6 @@
 
 #![allow(unsafe_code)]
 
-use std::ffi::c_int;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 
@@ -28,7 +27,8 @@ pub fn is_agent_session() -> bool {
         }
 }
 
-fn select_backend_type() {
+/// Runs before each change of the signal mask.
+pub fn select_backend_type() {
     let has_slot = !read_global!(MyProc).is_null();
     let backend_type = match (read_global!(MyBackendType), has_slot) {
         (sys::B_BACKEND, false) if is_agent_session() && !HAS_CHANGED_BACKEND_TYPE.swap(true, Relaxed) => {
@@ -39,19 +39,4 @@ fn select_backend_type() {
     };
     // SAFETY: the process has one thread.
     unsafe { sys::MyBackendType = backend_type };
-}
-
-#[unsafe(no_mangle)]
-unsafe extern "C" fn sigprocmask(mode: c_int, mask: *const libc::sigset_t, old_mask: *mut libc::sigset_t) -> c_int {
-    select_backend_type();
-    crate::agent_login::begin_login(mask);
-    // SAFETY: the arguments are the caller's. The two functions differ only in how they return an error.
-    unsafe {
-        let error_number = libc::pthread_sigmask(mode, mask, old_mask);
-        if error_number == 0 {
-            return 0;
-        }
-        *libc::__errno_location() = error_number;
-    }
-    -1
 }

@@ -14,8 +14,8 @@ use crate::errors::{ADMIN_SHUTDOWN, FEATURE_NOT_SUPPORTED, STALE_ROUTE, raise_er
 use crate::postgres::{find_client_socket, process_interrupts, read_global, sys};
 use crate::server::{find_server, get_server};
 
-/// A session that can move then goes to another server. It exceeds a swap's pause and the delay of a recovery conflict.
-const MOVE_TIMEOUT: Duration = Duration::from_millis(200);
+/// A session that can move then goes to another server. Each move costs a login, so a brief overload must cause none.
+const MOVE_TIMEOUT: Duration = Duration::from_secs(1);
 /// Long enough for a failover.
 const ADMISSION_TIMEOUT: Duration = Duration::from_secs(10);
 
