@@ -7,6 +7,7 @@ mod serve;
 mod values;
 
 use std::process::ExitCode;
+use std::time::Duration;
 
 use branchline_controller::api::ErrorBody;
 use branchline_types::{Error, ErrorKind};
@@ -54,6 +55,8 @@ fn main() -> ExitCode {
     if matches!(&arguments.command, Command::Serve(command) if matches!(**command, ServeCommand::LogServer(_))) {
         branchline_log::configure_runtime(&mut builder);
     }
+    // Idle threads take tasks in turn, so a few tasks a second keep dozens alive for the default 10 s, each with its own heap.
+    builder.thread_keep_alive(Duration::from_millis(500));
     let runtime = builder.enable_all().build().expect("the runtime starts");
     match runtime.block_on(arguments.command.run_command(&Session { location: arguments.location, output })) {
         Ok(()) => ExitCode::SUCCESS,

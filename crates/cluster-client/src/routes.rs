@@ -89,7 +89,7 @@ impl RouteTable {
         let mut silent_addresses = self.silent_addresses.subscribe();
         loop {
             tokio::select! {
-                routes = self.shard_maps.wait_until(|_| find_new_routes()) => return routes,
+                routes = self.shard_maps.wait_for_prefix(&database, |_| find_new_routes()) => return routes,
                 routes = self.nodes.wait_until(|_| find_new_routes()) => return routes,
                 _ = silent_addresses.changed() => {}
             }

@@ -14,6 +14,7 @@ use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use crate::blocking::run_blocking;
+use crate::poll_timer::wait_for_next_poll;
 
 /// The default budget is this fraction of the memory. The rest is for shared buffers, backends and other nodes.
 const DEFAULT_BUDGET_DIVISOR: u64 = 4;
@@ -62,8 +63,9 @@ impl CacheMemory {
 
 /// Gives huge pages to the used part of an in-memory cache, whose hits then need no system call. It never returns.
 pub async fn extend_cache_mapping(server: Arc<SharedServer>) {
+    let phase_seed = rand::random();
     loop {
-        tokio::time::sleep(MAPPING_INTERVAL).await;
+        wait_for_next_poll(MAPPING_INTERVAL, phase_seed).await;
         while server.can_extend_cache_mapping() {
             let (server, start_time) = (server.clone(), Instant::now());
             let result = run_blocking(move || Ok(server.extend_cache_mapping()?)).await;

@@ -78,7 +78,7 @@ pub async fn follow_endpoints(
                 records.iter().filter(|record| record.branch == branch).map(|record| record.value.clone()).collect();
             (current != applied).then_some(current)
         };
-        applied = endpoints.wait_until(list_changed).await;
+        applied = endpoints.wait_for_prefix(&branch.get_database(), list_changed).await;
         if let Err(error) = applied.iter().try_for_each(|endpoint| grant_duties(server, endpoint)) {
             return error;
         }
@@ -96,5 +96,5 @@ pub async fn follow_access_rules(
         let has_rules = cache.get_record(&branch.get_database())?.access_rules.is_some();
         (applied.replace(has_rules) != Some(has_rules)).then(|| server.set_has_access_rules(has_rules).err())?
     };
-    databases.wait_until(apply_change).await
+    databases.wait_for_prefix(&branch.get_database(), apply_change).await
 }

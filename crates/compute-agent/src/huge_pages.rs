@@ -15,6 +15,8 @@ use crate::admin::AdminSessions;
 
 /// The server must use one of this many shared buffers.
 const USAGE_DIVISOR: u64 = 8;
+/// Smaller buffers count as this size. The catalogs alone would fill them, and the allocation doubles the CPU time of a start.
+const MIN_COUNTED_BUFFER_BYTES: u64 = 256 << 20;
 
 pub struct HugePages {
     min_used_page_count: u64,
@@ -23,7 +25,10 @@ pub struct HugePages {
 
 impl HugePages {
     pub fn new(shared_buffer_bytes: u64) -> Self {
-        Self { min_used_page_count: shared_buffer_bytes / PAGE_SIZE as u64 / USAGE_DIVISOR, task: OnceLock::new() }
+        Self {
+            min_used_page_count: shared_buffer_bytes.max(MIN_COUNTED_BUFFER_BYTES) / PAGE_SIZE as u64 / USAGE_DIVISOR,
+            task: OnceLock::new(),
+        }
     }
 
     pub fn has_started_allocation(&self) -> bool {

@@ -6,8 +6,9 @@ use branchline_metadata::records::{BranchRecord, ComputeRecord, ReaderPinRecord}
 use branchline_metadata::{Metadata, Transaction, wait_before_retry};
 use branchline_rpc::calls::agent::StopIdleCompute;
 use branchline_types::{Result, Timestamp};
-use tokio::time::{sleep, timeout};
+use tokio::time::timeout;
 
+use crate::poll_timer::wait_for_next_poll;
 use crate::processes::list_child_pids;
 use crate::server::Server;
 use crate::status::StatusPublisher;
@@ -23,7 +24,7 @@ pub async fn report_idleness(server: &Server, status: &StatusPublisher) {
     let mut child_pids = Vec::new();
     let mut unchanged_poll_count = 0;
     loop {
-        sleep(POLL_INTERVAL).await;
+        wait_for_next_poll(POLL_INTERVAL, server.postmaster.get_pid()).await;
         let previous_pids = std::mem::replace(&mut child_pids, list_child_pids(server.postmaster.get_pid()));
         let is_unchanged = idle_since.is_some() && !child_pids.is_empty() && child_pids == previous_pids;
         unchanged_poll_count = if is_unchanged { unchanged_poll_count + 1 } else { 0 };

@@ -8,7 +8,6 @@ use branchline_metadata::TableCache;
 use branchline_metadata::records::{ComputeState, DatabaseRecord};
 use branchline_types::{BranchId, Error, Timestamp};
 use rustix::process::Signal;
-use tokio::time::sleep;
 
 use crate::cluster_client::ClusterClient;
 use crate::hung_processes::{run_unless_hung, wait_for_hung_process};
@@ -67,7 +66,7 @@ pub async fn monitor_primary(
 /// PostgreSQL truncates the queue only after it has grown, which the disk's reserve can prevent.
 async fn truncate_notification_queue(server: &Server) {
     loop {
-        sleep(PROBE_INTERVAL).await;
+        wait_for_next_poll(PROBE_INTERVAL, server.postmaster.get_pid()).await;
         let has_space = |directory: std::fs::File| DiskReserve::Whole.has_space(directory.as_fd(), 0) != Ok(false);
         if !server.directory.open_socket_directory().is_ok_and(has_space)
             && let Err(error) = server.admin.execute_statements("SELECT pg_notification_queue_usage()").await
@@ -111,7 +110,7 @@ async fn report_state(server: &Server, status: &StatusPublisher) {
 pub async fn wait_for_hang(server: &Server, status: &StatusPublisher) -> Error {
     loop {
         for _ in 0..IDLE_POLLS_PER_PROBE {
-            sleep(PROBE_INTERVAL).await;
+            wait_for_next_poll(PROBE_INTERVAL, server.postmaster.get_pid()).await;
             if !status.is_idle() {
                 break;
             }
@@ -127,7 +126,9 @@ pub async fn follow_settings(databases: &TableCache<DatabaseRecord>, branch: Bra
     let mut current = server.user_settings.clone();
     loop {
         let get_changed = |record: &DatabaseRecord| (record.settings != current).then(|| record.settings.clone());
-        current = databases.wait_until(|cache| get_changed(&*cache.get_record(&branch.get_database())?)).await;
+        current = databases
+            .wait_for_prefix(&branch.get_database(), |cache| get_changed(&*cache.get_record(&branch.get_database())?))
+            .await;
         match settings::write_settings(&server.directory, &current) {
             Ok(()) => server.postmaster.send_signal(Signal::HUP),
             Err(error) => tracing::warn!(%error, "the database's new settings were not applied"),

@@ -1,4 +1,4 @@
-//! Lets the periodic checks of one server share their wake-ups.
+//! Lets the periodic checks of servers share their wake-ups.
 
 use std::sync::LazyLock;
 use std::time::Duration;
@@ -7,10 +7,13 @@ use tokio::time::{Instant, sleep};
 
 static ORIGIN: LazyLock<Instant> = LazyLock::new(Instant::now);
 
-/// Sleeps for `interval`, less up to a twentieth of it, so that successive calls converge on its multiples. Each server has
-/// its own phase, because the checks of hundreds at once would delay commits.
-pub async fn wait_for_next_poll(interval: Duration, postmaster_pid: u32) {
-    let time = ORIGIN.elapsed() + Duration::from_millis(postmaster_pid.into());
+/// Servers have few phases, because a wake-up costs more than a check. One phase for hundreds of them would delay commits.
+const PHASE_STEP: Duration = Duration::from_millis(100);
+
+/// Sleeps for `interval`, less up to a twentieth of it, so that successive calls converge on its multiples. `phase_seed` is
+/// any number that differs among servers, such as the postmaster's process ID.
+pub async fn wait_for_next_poll(interval: Duration, phase_seed: u32) {
+    let time = ORIGIN.elapsed() + PHASE_STEP * phase_seed;
     let phase = Duration::from_nanos((time.as_nanos() % interval.as_nanos()) as u64);
     sleep(interval - phase.min(interval / 20)).await;
 }

@@ -23,7 +23,7 @@ pub async fn follow_scheduled_jobs(branches: &TableCache<BranchRecord>, branch: 
             std::future::pending().await
         };
         let jobs = tokio::select! {
-            jobs = branches.wait_until(find_change) => jobs,
+            jobs = branches.wait_for_prefix(&branch, find_change) => jobs,
             jobs = termination => jobs,
         };
         if let Err(error) = server.shared.set_scheduled_jobs(jobs) {

@@ -25,7 +25,7 @@ impl StatePrefetch {
             let closed_log = task_cluster
                 .log
                 .get_logs()
-                .wait_until(|logs| logs.get_record(&branch).filter(|log| log.get_open_epoch().is_none()));
+                .wait_for_prefix(&branch, |logs| logs.get_record(&branch).filter(|log| log.get_open_epoch().is_none()));
             let lsn = closed_log.await.get_closed_end().lsn;
             lsn_sender.send(lsn).ok();
             task_cluster.fetch_start_state(branch, lsn).await

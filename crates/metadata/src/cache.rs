@@ -5,12 +5,13 @@
 #[cfg(test)]
 mod tests;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 
 use branchline_types::{Error, Result};
 use parking_lot::Mutex;
 use tokio::sync::{mpsc, watch};
+use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::record::format_key;
@@ -30,11 +31,15 @@ struct Table<R> {
     /// For the keys whose latest version is not in `records`.
     decoding_errors: BTreeMap<String, Error>,
     subscribers: Vec<mpsc::UnboundedSender<Change<R>>>,
+    /// By key prefix. The next change under a prefix cancels and removes its token.
+    prefix_changes: HashMap<String, CancellationToken>,
     unknown_records: Arc<UnknownRecords>,
 }
 
 impl<R: Record> Table<R> {
-    fn publish_change(&mut self, change: Change<R>) {
+    fn publish_change(&mut self, key: &str, change: Change<R>) {
+        let tokens = key.match_indices('/').filter_map(|(index, _)| self.prefix_changes.remove(&key[..=index]));
+        tokens.for_each(|token| token.cancel());
         self.subscribers.retain(|subscriber| subscriber.send(change.clone()).is_ok());
     }
 
@@ -45,8 +50,8 @@ impl<R: Record> Table<R> {
         match self.unknown_records.decode_entry::<R>(&entry).map(Arc::new) {
             Ok(record) => {
                 self.decoding_errors.remove(&entry.key);
-                self.records.insert(entry.key, record.clone());
-                self.publish_change(Change::Put(record));
+                self.records.insert(entry.key.clone(), record.clone());
+                self.publish_change(&entry.key, Change::Put(record));
             }
             Err(error) => drop(self.decoding_errors.insert(entry.key, error)),
         }
@@ -55,7 +60,7 @@ impl<R: Record> Table<R> {
     fn delete_key(&mut self, key: &str) {
         self.decoding_errors.remove(key);
         if let Some(record) = self.records.remove(key) {
-            self.publish_change(Change::Delete(record));
+            self.publish_change(key, Change::Delete(record));
         }
     }
 
@@ -91,9 +96,14 @@ pub struct TableCache<R> {
 impl<R: Record> TableCache<R> {
     pub(crate) async fn start(metadata: Metadata, prefix: String) -> Result<Self> {
         let (entries, revision) = metadata.get_store().list_entries(&prefix).await?;
-        let (records, decoding_errors, subscribers) = Default::default();
-        let mut table =
-            Table { records, decoding_errors, subscribers, unknown_records: metadata.unknown_records.clone() };
+        let (records, decoding_errors, subscribers, prefix_changes) = Default::default();
+        let mut table = Table {
+            records,
+            decoding_errors,
+            subscribers,
+            prefix_changes,
+            unknown_records: metadata.unknown_records.clone(),
+        };
         table.apply_update(Update::Snapshot(entries, revision));
         let shared = Arc::new(Shared { table: Mutex::new(table), changed: watch::Sender::new(()) });
         let followed = shared.clone();
@@ -144,6 +154,18 @@ impl<R: Record> TableCache<R> {
         }
         table.subscribers.push(sender);
         receiver
+    }
+
+    /// Like `wait_until`, for a `check` that depends only on the records under `prefix`. Other changes do not wake it, so a
+    /// change costs nothing for each unrelated server or shard.
+    pub async fn wait_for_prefix<T>(&self, prefix: &impl RecordKey, mut check: impl FnMut(&Self) -> Option<T>) -> T {
+        loop {
+            let change = self.shared.table.lock().prefix_changes.entry(format_key::<R>(prefix)).or_default().clone();
+            if let Some(value) = check(self) {
+                return value;
+            }
+            change.cancelled().await;
+        }
     }
 
     /// Evaluates `check` now and after every change of the table, until it returns a value. It has no timeout.

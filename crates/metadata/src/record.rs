@@ -1,6 +1,6 @@
 //! How records map to keys and values.
 
-use std::fmt::Debug;
+use std::fmt::{Debug, Write};
 use std::ops::Deref;
 
 use branchline_types::{BranchId, ComputeId, DatabaseId, NodeName, ShardId};
@@ -21,15 +21,21 @@ pub trait Record: Serialize + DeserializeOwned + Clone + Debug + Send + Sync + '
 
 /// A key, or a prefix of a table's keys: `DatabaseId` is a prefix of `BranchId`, and `A` is a prefix of `(A, B)`.
 pub trait RecordKey: Send + Sync {
-    /// Returns path components that each end with `/`.
-    fn format_path(&self) -> String;
+    /// Appends path components that each end with `/`.
+    fn append_path(&self, path: &mut String);
+
+    fn format_path(&self) -> String {
+        let mut path = String::new();
+        self.append_path(&mut path);
+        path
+    }
 }
 
 macro_rules! implement_record_key {
     ($($key:ty),*) => {
         $(impl RecordKey for $key {
-            fn format_path(&self) -> String {
-                format!("{self}/")
+            fn append_path(&self, path: &mut String) {
+                write!(path, "{self}/").expect("a String accepts any text");
             }
         })*
     };
@@ -37,25 +43,28 @@ macro_rules! implement_record_key {
 implement_record_key!(DatabaseId, ComputeId, NodeName, ShardId, String, u64);
 
 impl RecordKey for () {
-    fn format_path(&self) -> String {
-        String::new()
-    }
+    fn append_path(&self, _: &mut String) {}
 }
 
 impl RecordKey for BranchId {
-    fn format_path(&self) -> String {
-        format!("{}/{:016x}/", self.get_database(), self.get_number())
+    fn append_path(&self, path: &mut String) {
+        write!(path, "{}/{:016x}/", self.get_database(), self.get_number()).expect("a String accepts any text");
     }
 }
 
 impl<A: RecordKey, B: RecordKey> RecordKey for (A, B) {
-    fn format_path(&self) -> String {
-        self.0.format_path() + &self.1.format_path()
+    fn append_path(&self, path: &mut String) {
+        self.0.append_path(path);
+        self.1.append_path(path);
     }
 }
 
 pub fn format_key<R: Record>(key: &impl RecordKey) -> String {
-    format!("{KEY_ROOT}{}/{}", R::TABLE, key.format_path())
+    // Every look-up in a cache formats a key, and most keys fit this allocation.
+    let mut path = String::with_capacity(96);
+    path.extend([KEY_ROOT, R::TABLE, "/"]);
+    key.append_path(&mut path);
+    path
 }
 
 /// A record with the revision of its last modification.

@@ -65,6 +65,8 @@ struct Node {
     scrub_period: Duration,
     /// Held during each step of the scrub and its pause.
     scrub_lock: tokio::sync::Mutex<()>,
+    /// After a failure, hundreds of shards attach at once, and their listings would delay the reads of starting servers.
+    orphan_scan_lock: tokio::sync::Mutex<()>,
 }
 
 fn is_test_branch(endpoints: &TableCache<EndpointRecord>, branch: BranchId) -> bool {
@@ -118,6 +120,7 @@ pub async fn run_service(context: NodeContext, listeners: Listeners, config: Con
         metrics,
         scrub_period,
         scrub_lock: Default::default(),
+        orphan_scan_lock: Default::default(),
     });
     let attachments = Arc::new(Attachments::new(node.clone()));
     tokio::select! {

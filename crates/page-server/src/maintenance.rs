@@ -43,7 +43,9 @@ async fn run_cleanups(shard: &Arc<AttachedShard>) {
 async fn run_orphan_scans(shard: &AttachedShard) {
     sleep(CHECK_INTERVAL).await;
     loop {
+        let guard = shard.node.orphan_scan_lock.lock().await;
         report_outcome(shard, shard.remove_orphans().await);
+        drop(guard);
         sleep(compute_scan_interval(shard)).await;
     }
 }

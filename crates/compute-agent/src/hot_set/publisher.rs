@@ -14,6 +14,7 @@ use super::warmer::Warmer;
 use crate::admin::AdminSessions;
 use crate::blocking::run_blocking;
 use crate::metrics::Metrics;
+use crate::poll_timer::wait_for_next_poll;
 use crate::status::StatusPublisher;
 use crate::writer::WalWriter;
 
@@ -115,7 +116,7 @@ impl HotSetPublisher<'_> {
     /// A cache can fill within seconds, however long its contents were stable before.
     async fn wait_for_admissions(&self, admission_count: u64, timeout: Duration) {
         for _ in 0..timeout.as_secs() / MIN_PUBLICATION_INTERVAL.as_secs() {
-            sleep(MIN_PUBLICATION_INTERVAL).await;
+            wait_for_next_poll(MIN_PUBLICATION_INTERVAL, self.branch.get_number() as u32).await;
             if self.shared.get_statistics().admission_count >= admission_count {
                 return;
             }

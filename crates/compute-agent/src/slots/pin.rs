@@ -11,6 +11,7 @@ use branchline_types::{BranchId, Error, Result};
 
 use super::read_state_files;
 use crate::directory::ServerDirectory;
+use crate::poll_timer::wait_for_next_poll;
 
 /// Cleanup trails the log by at least this bound and the retention, so a new slot's pin precedes it.
 const POLL_INTERVAL: Duration = branchline_log::MAX_CLOCK_SKEW.checked_div(2).expect("the divisor is not zero");
@@ -23,7 +24,7 @@ pub async fn publish_pins(
 ) -> Infallible {
     let mut published_pin = None;
     loop {
-        tokio::time::sleep(POLL_INTERVAL).await;
+        wait_for_next_poll(POLL_INTERVAL, branch.get_number() as u32).await;
         let update_pin = async {
             let pin = build_pin(branch, server, directory)?;
             if published_pin.as_ref() != Some(&pin) {

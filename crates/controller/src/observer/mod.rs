@@ -20,7 +20,9 @@ use tokio::time::{sleep, timeout};
 use self::host_paths::{is_ignoring_gateways, start_path_probe};
 pub use self::storage_comparison::{compare_hosts, find_storage_fault};
 use crate::controller::Controller;
-use crate::liveness::{HostSummary, Lease, Liveness, NodeEvidence, ServerEvidence, Symptom, decide_liveness};
+use crate::liveness::{
+    HostSummary, Lease, Liveness, LossCause, NodeEvidence, ServerEvidence, Symptom, decide_liveness,
+};
 
 const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
 /// The part of a suspect's failing probe within which another node's probe must succeed, to rule out a slow target.
@@ -142,9 +144,13 @@ pub struct Assessment {
     pub healthy_hosts: Option<Vec<NodeName>>,
 }
 
-/// Decides for the primary of `compute`.
-pub async fn assess_server(controller: &Controller, compute: &ComputeRecord) -> Result<Assessment> {
-    complete_assessment(controller, compute, observe_server(controller, compute)).await
+/// Decides for the primary of `compute`. After a loss whose cause fails `is_actionable`, it looks for a stronger one.
+pub async fn assess_server(
+    controller: &Controller,
+    compute: &ComputeRecord,
+    is_actionable: impl Fn(LossCause) -> bool,
+) -> Result<Assessment> {
+    complete_assessment(controller, compute, observe_server(controller, compute), is_actionable).await
 }
 
 /// Like `assess_server`, for a server that has not confirmed a route change for `duration`.
@@ -154,7 +160,7 @@ pub async fn assess_unconfirmed_server(
     duration: Duration,
 ) -> Liveness {
     let evidence = ServerEvidence { unconfirmed_duration: Some(duration), ..observe_server(controller, compute) };
-    match complete_assessment(controller, compute, evidence).await {
+    match complete_assessment(controller, compute, evidence, |_| true).await {
         Ok(assessment) => assessment.liveness,
         Err(_) => decide_liveness(controller.get_node_evidence(&compute.get_primary().node), Some(&evidence)),
     }
@@ -165,6 +171,7 @@ async fn complete_assessment(
     controller: &Controller,
     compute: &ComputeRecord,
     mut evidence: ServerEvidence,
+    is_actionable: impl Fn(LossCause) -> bool,
 ) -> Result<Assessment> {
     let primary = compute.get_primary();
     // The host can return while the evidence is collected.
@@ -183,7 +190,11 @@ async fn complete_assessment(
     let mut path_probe = is_silent.then(|| Box::pin(start_path_probe(controller, &primary.node)));
     let mut lease_delay = Some(Box::pin(sleep(Duration::ZERO)));
     evidence.starts_beside_live_server = is_silent && starts_beside_live_server(controller, compute).await;
-    while decide(&evidence) == Liveness::Suspect {
+    let needs_evidence = |liveness| match liveness {
+        Liveness::Lost(cause) => !is_actionable(cause),
+        other => other == Liveness::Suspect,
+    };
+    while needs_evidence(decide(&evidence)) {
         // The first lease precedes the path, because a renewed one can outweigh it.
         let has_lease_result = evidence.lease.is_some() || lease_delay.is_none();
         tokio::select! {

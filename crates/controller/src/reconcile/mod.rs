@@ -11,7 +11,6 @@ mod probes;
 mod replacements;
 mod replica_statuses;
 mod replicas;
-mod resends;
 mod restored_logs;
 mod server_balance;
 mod shards;

@@ -51,7 +51,7 @@ pub async fn replace_lost_server(
     let is_test_branch = !controller.has_endpoint(branch);
     let may_move = |limits: &MoveLimits, cause| limits.allows_move(branch, is_test_branch, cause, Instant::now());
     let interval = tokio::time::sleep(MIN_ASSESSMENT_INTERVAL);
-    let assessment = assess_server(controller, current).await?;
+    let assessment = assess_server(controller, current, |cause| may_move(&limits.lock(), cause)).await?;
     let cause = match assessment.liveness {
         Liveness::Lost(cause) if may_move(&limits.lock(), cause) => cause,
         _ => {

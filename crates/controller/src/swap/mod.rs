@@ -337,7 +337,7 @@ async fn confirm_primary_state(
         let is_replaced = latest.is_none_or(|latest| latest.get_primary() != current.get_primary());
         if is_replaced
             || (is_overdue && is_forced)
-            || crate::observer::assess_server(controller, current).await?.liveness.is_lost()
+            || crate::observer::assess_server(controller, current, |_| true).await?.liveness.is_lost()
         {
             return Ok(PrimaryState::Unresponsive);
         }

@@ -121,7 +121,7 @@ impl Fetcher {
             Some(_) => {}
             None => self.needs_archive = false,
         }
-        let wait_for_change = client.get_logs().wait_until(|logs| {
+        let wait_for_change = client.get_logs().wait_for_prefix(&branch, |logs| {
             logs.get_record(&branch).is_none_or(|cached| cached.revision != log.revision).then_some(())
         });
         let Some(epoch) = epoch else {

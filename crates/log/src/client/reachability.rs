@@ -1,15 +1,19 @@
 //! Tests whether this node's links suffice to read every log.
 
 use std::collections::{BTreeSet, HashSet};
+use std::time::Duration;
 
 use branchline_metadata::records::{Epoch, NodeRole};
 use branchline_types::{Error, NodeName, Result, Timestamp};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
+use tokio::time::{Instant, timeout_at};
 
 use super::LogClient;
 use crate::protocol::QUORUM_SIZE;
 use crate::request::Request;
+
+const PROMPT_REPLY_TIMEOUT: Duration = Duration::from_millis(200);
 
 impl LogClient {
     /// Returns the distinct sets of servers that hold unarchived WAL. An epoch whose servers are all down says nothing
@@ -33,15 +37,22 @@ impl LogClient {
         let probe_server =
             |node| self.0.pool.start_call::<Timestamp>(node, Request::GetTime).map(move |reply| reply.map(|_| node));
         let mut calls: FuturesUnordered<_> = servers.map(probe_server).collect();
-        let mut silent_sets = self.list_replica_sets();
+        let server_count = calls.len();
         let mut answered_nodes = HashSet::new();
-        while let Some(reply) = calls.next().await {
-            let Ok(node) = reply else { continue };
-            answered_nodes.insert(node);
-            silent_sets.retain(|nodes| !nodes.contains(node));
+        // Normally all servers answer, and no log has to be examined.
+        let deadline = Instant::now() + PROMPT_REPLY_TIMEOUT;
+        while let Ok(Some(reply)) = timeout_at(deadline, calls.next()).await {
+            answered_nodes.extend(reply);
+        }
+        let mut silent_sets =
+            if answered_nodes.len() == server_count { BTreeSet::new() } else { self.list_replica_sets() };
+        loop {
+            silent_sets.retain(|nodes| !nodes.iter().any(|node| answered_nodes.contains(node)));
             if answered_nodes.len() >= QUORUM_SIZE && silent_sets.is_empty() {
                 return Ok(());
             }
+            let Some(reply) = calls.next().await else { break };
+            answered_nodes.extend(reply);
         }
         Err(Error::unavailable(format!("only the log servers {answered_nodes:?} answered")))
     }

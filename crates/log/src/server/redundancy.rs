@@ -49,7 +49,8 @@ impl RedundancyMonitor {
     pub fn count_degraded_epochs(&mut self, client: &LogClient, store: &Store) -> usize {
         let mut archived_epochs = std::mem::take(&mut self.degraded_epochs);
         let domains = client.list_log_domains();
-        for log in client.get_logs().list_records(&()) {
+        let is_member = |epoch: &Epoch| epoch.replicas.iter().any(|replica| replica.node == client.get_context().name);
+        for log in client.get_logs().list_records(&()).into_iter().filter(|log| log.epochs.iter().any(is_member)) {
             let archived_lsn = client.get_archived_cursor(log.branch).get_lsn();
             for epoch in client.iterate_unarchived_epochs(&log) {
                 let is_degraded = is_degraded(client, store, log.branch, epoch, &domains);

@@ -97,7 +97,7 @@ pub async fn wait_for_missing_wal(
             let mut recorded_log = recorded_log.clone();
             tokio::select! {
                 _ = recorded_log.changed() => {}
-                () = client.get_logs().wait_until(|_| has_new_log().then_some(())) => {}
+                () = client.get_logs().wait_for_prefix(&branch, |_| has_new_log().then_some(())) => {}
                 () = sleep(CHECK_INTERVAL), if is_undecidable || !is_archived() => {}
             }
         }

@@ -4,13 +4,13 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use async_trait::async_trait;
-use branchline_types::{DatabaseId, ErrorKind};
+use branchline_types::{BranchId, DatabaseId, ErrorKind, Lsn, Timestamp};
 use futures::StreamExt;
 use rand::prelude::*;
 use serde_json::json;
 
 use super::*;
-use crate::records::DatabaseNameRecord;
+use crate::records::{DatabaseNameRecord, HorizonRecord};
 use crate::store::memory::MemoryStore;
 use crate::store::{Condition, EventStream, Operation, Store};
 use crate::{Revision, Transaction};
@@ -116,4 +116,29 @@ async fn record_with_an_unknown_field_is_read_but_not_rewritten() {
     assert!(error.kind == ErrorKind::Refused && error.message.contains("`region`"), "{error}");
     let deletion = transaction.delete_record::<DatabaseNameRecord>(&name);
     assert!(metadata.commit_transaction(deletion).await.unwrap().is_some());
+}
+
+#[tokio::test(start_paused = true)]
+async fn wait_for_prefix_is_woken_by_exactly_the_changes_under_it() {
+    let metadata = Metadata::new(Arc::new(UnstableStore::default()));
+    let cache = metadata.watch_table::<HorizonRecord>().await.unwrap();
+    let check_count = AtomicUsize::new(0);
+    let count_check = |_: &_| {
+        check_count.fetch_add(1, Ordering::Relaxed);
+        None::<()>
+    };
+    let mut wait = std::pin::pin!(cache.wait_for_prefix(&DatabaseId(1), count_check));
+    assert!(futures::poll!(&mut wait).is_pending());
+    let (mut random, mut expected_count) = (StdRng::seed_from_u64(0), 1);
+    for step in 0..200 {
+        let branch = BranchId::new(DatabaseId(random.random_range(0..3)), random.random_range(0..3));
+        let transaction = match cache.get_record(&branch) {
+            Some(_) if random.random() => Transaction::new().delete_record::<HorizonRecord>(&branch),
+            _ => Transaction::new().put_record(&HorizonRecord { branch, lsn: Lsn(step), time: Timestamp(0) }),
+        };
+        metadata.commit_transaction(transaction).await.unwrap();
+        tokio::time::timeout(Duration::from_secs(10), &mut wait).await.unwrap_err();
+        expected_count += usize::from(branch.get_database() == DatabaseId(1));
+        assert_eq!(check_count.load(Ordering::Relaxed), expected_count, "step={step}");
+    }
 }

@@ -1,18 +1,18 @@
 //! The store on a real etcd cluster.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering};
 
 use async_trait::async_trait;
 use branchline_types::{Error, Result, Secret};
 use branchline_wire::NodeTls;
-use futures::StreamExt;
+use futures::{FutureExt, StreamExt};
 use serde::{Deserialize, Serialize};
 use tonic::Status;
 
 use super::etcd_connection::{Connection, Member, REQUEST_TIMEOUT, Token, convert_status};
 use super::etcd_guard::{EtcdGuard, LAST_CHANGE_KEY, Verdict, build_period_end};
 use super::etcd_messages::*;
+use super::etcd_selection::MemberSelector;
 use super::{Condition, Entry, Event, EventStream, Operation, Store};
 use crate::records::{HistoryPosition, PeriodRecord};
 use crate::{Revision, format_key};
@@ -37,8 +37,7 @@ pub struct EtcdStatus {
 pub struct EtcdStore {
     config: Arc<EtcdConfig>,
     members: Vec<Member>,
-    /// The member that receives requests. It advances when that member fails.
-    member_index: AtomicUsize,
+    selector: MemberSelector,
     guard: Arc<EtcdGuard>,
 }
 
@@ -80,7 +79,7 @@ impl EtcdStore {
         let config = Arc::new(config);
         let members =
             config.endpoints.iter().map(|url| Member::new(url, config.clone(), tls)).collect::<Result<_>>()?;
-        Ok(Self { config, members, member_index: AtomicUsize::new(0), guard: Arc::default() })
+        Ok(Self { selector: MemberSelector::new(config.endpoints.len()), config, members, guard: Arc::default() })
     }
 
     pub fn get_guard(&self) -> Arc<EtcdGuard> {
@@ -116,13 +115,26 @@ impl EtcdStore {
         &self,
         operation: impl Fn(Arc<Connection>, Option<Token>) -> F,
     ) -> Result<T> {
-        let index = self.member_index.load(Ordering::Relaxed);
-        let attempt = self.members[index].run_operation(operation);
-        let timeout_status = |_| Status::unavailable(format!("no response within {REQUEST_TIMEOUT:?}"));
-        tokio::time::timeout(REQUEST_TIMEOUT, attempt).await.map_err(timeout_status).flatten().map_err(|status| {
-            self.member_index.store((index + 1) % self.members.len(), Ordering::Relaxed);
+        let index = self.selector.get_member_index();
+        let result = tokio::select! {
+            biased;
+            result = self.members[index].run_operation(operation) => result,
+            () = tokio::time::sleep(REQUEST_TIMEOUT) => Err(Status::unavailable(format!("no response within {REQUEST_TIMEOUT:?}"))),
+            () = self.selector.wait_for_abandonment(|index| self.probe_member(index).boxed()) => {
+                return Err(convert_status(Status::unavailable("the leader changed or the member stalled")));
+            }
+        };
+        result.map_err(|status| {
+            self.selector.record_failure(index);
             convert_status(status).add_context(&self.config.endpoints[index])
         })
+    }
+
+    async fn probe_member(&self, index: usize) -> bool {
+        let read = &build_read(KeyRange::for_key(LAST_CHANGE_KEY.into()));
+        let send_read =
+            |connection: Arc<Connection>, token| async move { self.send_guarded(&connection, &token, read).await };
+        matches!(tokio::time::timeout(REQUEST_TIMEOUT, self.members[index].run_operation(send_read)).await, Ok(Ok(_)))
     }
 
     pub async fn read_status(&self) -> Result<EtcdStatus> {
@@ -150,6 +162,7 @@ impl EtcdStore {
                 Verdict::Satisfied => {
                     let period = requirement.get_period();
                     self.guard.record_result(None);
+                    self.selector.record_reply(response.header.raft_term);
                     connection.write_barrier.observe_period(response.header.raft_term, period);
                     if let Some(revision) = find_last_change(request, &response) {
                         self.guard.advance_position(HistoryPosition { period, revision });

@@ -21,7 +21,7 @@ use tower::util::BoxService;
 use tower::{BoxError, Service, ServiceExt};
 
 use super::etcd::EtcdConfig;
-use super::etcd_guard::WriteBarrier;
+use super::etcd_guard::{LAST_CHANGE_KEY, WriteBarrier};
 use super::etcd_messages::*;
 use super::etcd_version::check_version;
 
@@ -213,7 +213,18 @@ impl Connection {
         self.send_request("/etcdserverpb.Maintenance/Status", Empty {}, token).await
     }
 
+    /// A login is a write, which etcd drops during an election. A read fails then, and otherwise gets as far as its
+    /// authorization only once a leader has confirmed it.
+    async fn require_leader(&self) -> Result<(), Status> {
+        let read = KeyRange::for_key(LAST_CHANGE_KEY.into());
+        match self.send_request::<Empty>("/etcdserverpb.KV/Range", read, None).await {
+            Err(status) if status.code() == Code::Unavailable => Err(status),
+            _ => Ok(()),
+        }
+    }
+
     async fn log_in(self: Arc<Self>) -> Result<Token, Status> {
+        self.require_leader().await?;
         let request =
             AuthRequest { name: self.config.user.clone(), argument: self.config.password.expose_value().to_owned() };
         let response: AuthenticateResponse =

@@ -4,6 +4,7 @@ pub mod etcd;
 mod etcd_connection;
 pub mod etcd_guard;
 mod etcd_messages;
+mod etcd_selection;
 mod etcd_version;
 mod follower;
 pub mod memory;
