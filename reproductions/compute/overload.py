@@ -19,8 +19,9 @@ from reproductions.harness import (
     wait_until,
 )
 from reproductions.support.databases import FAST_STORAGE_FLAGS, OrderWriters, retry_query
+from reproductions.support.disasters import kill_nodes_together
 from reproductions.support.network import ISOLATED_GROUP_ID, drop_packets, enter_network_namespace, restart_in_group
-from reproductions.support.nodes import pause_processes, start_extra_node, wait_until_unreachable
+from reproductions.support.nodes import count_degraded_epochs, pause_processes, start_extra_node, wait_until_unreachable
 from reproductions.support.wire import WireClient
 
 BUSY_QUERY = "SELECT count(*) FROM (SELECT generate_series(1, 10000000000)) AS numbers"
@@ -198,3 +199,19 @@ def check_nodes_that_start_together_all_join(context):
             assert_true(wait_until(process.net_connections, 60), "a node did not connect to etcd")
     assert_true(wait_until(lambda: set(ports) <= set(cluster.get_registered_nodes()), 90), "a node did not register")
     assert_equal("exit codes", {process.poll() for process in processes}, {None})
+
+
+@define_case(timeout_seconds=240)
+def check_each_failure_domain_is_lost_in_turn_without_a_lost_commit(context):
+    """Trigger: each domain is killed, and so is etcd's leader at least once. Control: only its compute host is."""
+    counts = [f"--{nodes}=3" for nodes in ("failure-domains", "etcd-nodes", "controllers", "compute-agents")]
+    cluster = context.start_cluster(*FAST_STORAGE_FLAGS, *counts)
+    tenants = Tenants(context, cluster, 3)
+    roles = ("etcd", "controller", "log-server", "page-server") if context.should_inject_fault else ()
+    for number in (1, 2, 3):
+        kill_nodes_together(cluster, [f"{role}-{number}" for role in ("compute-agent", *roles)])
+        tenants.assert_commits_continue(list(tenants.uris), 3)
+        cluster.require_command("cluster", "up")
+        assert_true(wait_until(lambda: count_degraded_epochs(cluster) == 0, 60), "epochs stay degraded for 60 s")
+    for name, writer in tenants.writers.items():
+        assert_equal(f"missing IDs of {name}", writer.find_missing_ids(tenants.uris[name]), [])

@@ -34,7 +34,7 @@ async fn run_cleanups(shard: &Arc<AttachedShard>) {
         sleep(CHECK_INTERVAL).await;
         let limits = Some(shard.summarize_cleanup_limits());
         if limits != cleaned_limits || due_time <= Instant::now() {
-            let is_clean = report_outcome(shard, shard.clean_history(CleanupEffort::Economical).await);
+            let is_clean = report_outcome(shard, Box::pin(shard.clean_history(CleanupEffort::Economical)).await);
             (cleaned_limits, due_time) = (limits.filter(|_| is_clean), Instant::now() + compute_scan_interval(shard));
         }
     }
@@ -44,7 +44,7 @@ async fn run_orphan_scans(shard: &AttachedShard) {
     sleep(CHECK_INTERVAL).await;
     loop {
         let guard = shard.node.orphan_scan_lock.lock().await;
-        report_outcome(shard, shard.remove_orphans().await);
+        report_outcome(shard, Box::pin(shard.remove_orphans()).await);
         drop(guard);
         sleep(compute_scan_interval(shard)).await;
     }

@@ -75,6 +75,9 @@ fn refresh_replicas(node: &Arc<Node>, shards: &[(DatabaseId, Shard)]) {
     for (database, shard) in shards {
         for branch in list_running_branches(node, *database) {
             let Some(replica) = node.replicas.open_replica(node, *database, shard) else { continue };
+            if replica.ingest.has_task(branch) {
+                continue;
+            }
             // The next refresh repeats a failed attempt.
             tokio::spawn(async move { timeout(REFRESH_INTERVAL, replica.follow_lineage(branch)).await.is_ok() });
         }

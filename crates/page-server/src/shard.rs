@@ -115,7 +115,7 @@ impl AttachedShard {
     }
 
     fn spawn_task(&self, task: impl Future<Output = ()> + Send + 'static) {
-        tokio::spawn(self.lifetime.clone().run_until_cancelled_owned(task));
+        tokio::spawn(self.lifetime.clone().run_until_cancelled_owned(Box::pin(task)));
     }
 
     fn get_count_gauge(&self) -> &Gauge {
@@ -164,7 +164,7 @@ impl AttachedShard {
             None => self.node.context.metadata.get_required::<BranchRecord>(&id).await?.into(),
         };
         let ancestry = record.ancestry.clone();
-        let store = self.store.open_branch(id, &ancestry).await?;
+        let store = Box::pin(self.store.open_branch(id, &ancestry)).await?;
         let (fetch_pace, log_change, writer_lock, repair_lock, is_waiting_for_flush) = Default::default();
         let branch = Arc::new(OpenBranch {
             id,

@@ -76,6 +76,10 @@ pub struct IngestTasks {
 }
 
 impl IngestTasks {
+    pub fn has_task(&self, branch: BranchId) -> bool {
+        self.tasks.lock().contains_key(&branch)
+    }
+
     pub fn stop_task(&self, branch: BranchId) {
         if let Some(task) = self.tasks.lock().remove(&branch) {
             task.cancel();
@@ -121,9 +125,8 @@ impl AttachedShard {
         }
         self.ingest.tasks.lock().entry(log.branch).or_insert_with(|| {
             let lifetime = self.lifetime.child_token();
-            tokio::spawn(
-                lifetime.clone().run_until_cancelled_owned(self.clone().run_ingest(log.branch, log.wal_segment_bytes)),
-            );
+            let task = Box::pin(self.clone().run_ingest(log.branch, log.wal_segment_bytes));
+            tokio::spawn(lifetime.clone().run_until_cancelled_owned(task));
             lifetime
         });
     }

@@ -53,7 +53,8 @@ pub(crate) fn start_tasks(branch: &Arc<BranchState>) {
 
 /// A failure of `task` stops the branch.
 fn start_task(branch: &Arc<BranchState>, task: impl Future<Output = Result<()>> + Send + 'static) {
-    let state = branch.clone();
+    // Each async block that awaits a captured future stores it twice, and every open branch of every shard has these tasks.
+    let (state, task) = (branch.clone(), Box::pin(task));
     branch.spawn_task(async move {
         if let Err(error) = task.await
             && state.check_running().is_ok()
@@ -72,7 +73,8 @@ async fn retry_operation<T, F: Future<Output = Result<T>>>(
 ) -> Result<T> {
     let mut delay = MIN_RETRY_DELAY;
     loop {
-        let error = match attempt().await {
+        // Boxing keeps the future of an idle task small.
+        let error = match Box::pin(attempt()).await {
             Err(error) if !matches!(error.kind, ErrorKind::Fenced | ErrorKind::NotFound) => error,
             result => return result,
         };
