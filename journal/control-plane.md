@@ -48,6 +48,39 @@ Only the counts carry over to other builds.
 recorded the lost nodes only after its timeout of 5 s. Health records and leadership claims are conditional, and are now sent again after 1 s. The longest gap
 was then 7.3 and 6.1 s in two runs. A shorter timeout for all requests was not built, because it would fail them whenever etcd is slow.
 
+## Failovers of hundreds of servers
+
+With 100 to 150 databases on 16 cores of a busy machine, the loss of a domain stopped commits for 7 to 15 s. The logs and a profile showed four causes.
+
+|Cause|Change|
+|---|---|
+|After the election, a member of the bundled etcd often answered no read for 7 s (`timed out waiting for read index response`), and nodes waited for their timeout of 5 s|A request that has waited 300 ms probes all members. It is abandoned after a new Raft term, or if its member is much slower than another|
+|A dead host's lease had expired before the gateways' probe answered, so its servers moved as after an overload. The next domain's loss found the budget empty, and its moves took 6.6 s|The assessment continues while the limits refuse its cause|
+|Huge pages took 21% of all CPU time of a restart, because the catalogs alone exceed an eighth of small shared buffers|A server must use at least 32 MB|
+|Every attached shard listed its objects 5 s later, while starting servers waited up to 4 s for their own listings|One orphan scan at a time on each page server|
+
+Hedging every request was rejected, because it would triple the load of a slow etcd. Each change of a table also woke every server or subscription
+that waited on that table; `wait_for_prefix` wakes only those of the changed key. The changes were measured only together.
+
+|Gap in seconds, with `benchmarks/fleet.sh`|Before|After|
+|---|---|---|
+|150 databases, busy machine, one run: host|3.9|3.1|
+|Domains|12.9, 11.0, 14.9|3.8, 7.9, 7.5|
+|300 databases, idle machine, alternately: host|2.5, 3.7, 3.1|2.5, 2.6, 2.8|
+|Domains|3.4, 5.1, 4.8; 4.4, 5.2, 5.8; 3.7, 6.0, 9.9|3.9, 7.7, 6.8; 4.3, 6.4, 5.4; 6.0, 6.6, 5.9|
+|Restart|9.1, 9.1, 8.6|8.3, 9.1, 9.7|
+
+**On the idle machine the worst gap fell, but the median rose from 5.1 to 6.0 s.** The cause is not known, because those runs kept no logs. That build had
+dropped the controller's repeated writes, on the guess that abandonment replaces them. It acts up to 0.5 s after the election, so they are back. That was not measured.
+
+With six databases, six losses took 2.7 to 4.4 s, although a member stalled in three. The rest at scale is the start state, at 3 to 4 s for the last servers: it
+probably comes from the page server that has just returned with empty caches. Shards should leave a lost owner for a warm node, and a secondary should not
+change when other shards of its database move: 638 replicas were attached for 450 shards.
+
+An idle database's memory fell from 18.7 to 14.2 MB, with blocking threads that exit after 0.5 s instead of 10 s. Sharing the agent's timers among servers
+showed no gain: 4.8 millicores before and 5.7 after, in single runs. On a saturated host, half of the agent's share is the scan of `cpu_shares.rs`. Idle tasks of a
+shard's branches now box their futures, which was not measured.
+
 ## Two failures that were seen once
 
 `LSN went from 0/0 to 0/6214F8 during a bulk load` is the error of an import whose earlier attempt has committed meanwhile. An agent repeats the

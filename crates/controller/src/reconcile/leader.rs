@@ -11,6 +11,7 @@ use branchline_types::{NodeName, Result};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
+use super::resends::commit_with_resends;
 use crate::controller::Controller;
 
 const RENEWAL_INTERVAL: Duration = Duration::from_millis(500);
@@ -92,7 +93,7 @@ impl Leadership {
         }
         let claim = LeaderRecord { controller: controller.context.name.clone() };
         let transaction = Transaction::new().require_current(&(), current.as_ref()).put_record(&claim);
-        let is_elected = controller.metadata.commit_transaction(transaction).await?.is_some();
+        let is_elected = commit_with_resends(&controller.metadata, transaction).await?.is_some();
         *self.renewed_at.lock() = is_elected.then_some(started_at);
         self.is_in_term.send_if_modified(|is_in_term| is_elected && !std::mem::replace(is_in_term, true));
         Ok(())

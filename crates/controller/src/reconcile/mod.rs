@@ -11,6 +11,7 @@ mod probes;
 mod replacements;
 mod replica_statuses;
 mod replicas;
+mod resends;
 mod restored_logs;
 mod server_balance;
 mod shards;

@@ -10,13 +10,14 @@ use branchline_metadata::{Transaction, Versioned};
 use branchline_node::{LINK_TIMEOUT, ProbeObjectStore};
 use branchline_rpc::calls::{LinkStatus, ProbeNode, ProbeReply};
 use branchline_types::{NodeName, Result};
+use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use futures::{StreamExt, TryFutureExt};
 use rand::seq::IndexedRandom;
 use tokio::time::{sleep, timeout};
 
 use super::StepRunner;
 use super::leader::Leadership;
+use super::resends::commit_with_resends;
 use crate::controller::Controller;
 
 const PROBE_INTERVAL: Duration = Duration::from_millis(200);
@@ -68,9 +69,7 @@ pub async fn run_probes(controller: &Arc<Controller>, leadership: &Arc<Leadershi
 async fn record_health(controller: &Controller, current: &Versioned<NodeRecord>, changed: NodeRecord) -> Result<()> {
     if changed != current.value {
         let transaction = Transaction::new().require_unchanged(current).put_record(&changed);
-        let commit_change = || controller.metadata.commit_transaction(transaction.clone());
-        // Healing waits for this write, which fails once if the lost nodes include etcd's leader.
-        if commit_change().or_else(|_| commit_change()).await?.is_some() {
+        if commit_with_resends(&controller.metadata, transaction).await?.is_some() {
             let NodeRecord { name, is_reachable, faults, .. } = changed;
             tracing::warn!(node = %name, is_reachable, ?faults, "a node's health changed");
         }
