@@ -79,7 +79,8 @@ change when other shards of its database move: 638 replicas were attached for 45
 
 An idle database's memory fell from 18.7 to 14.2 MB, with blocking threads that exit after 0.5 s instead of 10 s. Sharing the agent's timers among servers
 showed no gain: 4.8 millicores before and 5.7 after, in single runs. On a saturated host, half of the agent's share is the scan of `cpu_shares.rs`. Idle tasks of a
-shard's branches now box their futures, which was not measured.
+shard's branches now box their futures, because nested async blocks stored them several times. With that and the shorter thread lifetime, a page
+server with 40 idle branches of 128 shards held 239 to 257 MB and 36 or 37 threads, against 305 to 353 MB and 94 to 109, in one run each.
 
 ## Two failures that were seen once
 
