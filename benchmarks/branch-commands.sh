@@ -19,5 +19,5 @@ fi
 if ((${BRANCH_COUNT:=5000})); then
   time_commands small --repeat-count 20 --branch-count "$BRANCH_COUNT"
 fi
-echo "Median phases of the servers' starts, ms:"
-grep --no-filename 'started a primary:' "$BRANCHLINE_CLUSTER_DIR"/logs/compute-agent-*.log | tail -5
+echo "Phases of some starts:"
+grep --no-filename --only-matching 'epoch_ms=.*' "$BRANCHLINE_CLUSTER_DIR"/logs/compute-agent-*.log | tail -5

@@ -25,6 +25,25 @@ password that never worked once `cluster_secret` had changed, which the format f
 
 Routes are denied unless a table lists them, so a new route starts out as admin-only.
 
+## Migrations
+
+`CREATE EXTENSION vector` and `CREATE ROLE` were refused, so real migrations failed on a token's branch.
+
+|Option for extensions|Verdict|
+|---|---|
+|The shim runs a listed `CREATE EXTENSION` as a superuser|Rejected. `CASCADE` installs unlisted ones, and a down migration cannot drop what a superuser owns.|
+|The agent creates the listed ones at the start|Rejected. It changes the schema under test, and the migration's own statement then fails.|
+|Generated control files in `extension_control_path`|Rejected. It overrides the user's value of that setting, and must find each installation's scripts.|
+|The shim appends `trusted = true` when PostgreSQL reads a listed control file|Chosen. PostgreSQL's own rules then apply, and the script's confinement already existed.|
+
+Since PostgreSQL 16, `CREATEROLE` reaches only the roles on which its holder has the `ADMIN` option. `branch_owner` has that for the ordinary
+roles that it could already act as. `allowed_extensions_and_role_logins_stay_on_branch` allows `file_fdw`, `dblink` and `pageinspect`, and checks that each stays closed.
+
+## The OpenAPI document
+
+Each handler declared its own responses and parameters, and all 42 omitted a required field. One function now adds the path parameters, the error
+response, the idempotency key and the scope to every route. The test generates a client with warnings as errors, so it covers a new route without a change.
+
 ## Audit log
 
 |Place|Verdict|

@@ -3,7 +3,7 @@
 import random
 import subprocess
 
-from reproductions.harness import assert_equal, assert_true, define_case, run_query, run_statement
+from reproductions.harness import assert_equal, assert_true, define_case, run_query, run_statement, wait_until
 from reproductions.support.access import create_token, create_token_branch
 from reproductions.support.databases import CLUSTER_FLAGS
 from reproductions.support.stock import get_program_path
@@ -88,4 +88,9 @@ def check_schema_diff_agrees_with_pg_dump(context):
     assert_equal("shared objects", summary, [("app", "NOLOGIN"), ("sales", None)])
     branch_names = [branch["name"] for branch in cluster.require_command("branch", "list", "shop")]
     assert_equal("branches", branch_names, ["main", "a", "owned"])
-    assert_true(len(cluster.require_command("server", "list")) == 3, "a comparison has left a server")
+
+    def count_servers():
+        nodes = cluster.get_registered_nodes().values()
+        return sum(node["assignment_count"] for node in nodes if node["role"] == "compute-agent")
+
+    assert_true(wait_until(lambda: count_servers() == 3, 30), "a comparison has left a server")

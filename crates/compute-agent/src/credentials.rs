@@ -5,9 +5,12 @@
 
 use branchline_rpc::calls::agent::BRANCH_OWNER_ROLE;
 use branchline_types::{CatalogText, Result, ResultExt, TOKEN_ROLE_SETTING};
+use futures::{StreamExt, TryStreamExt, stream};
 use tokio_postgres::Client;
 
 use crate::admin::{AdminSessions, BOOTSTRAP_SUPERUSER_OID, build_membership_deletion, convert_sql_error, query_json};
+
+const MAX_CONCURRENT_DATABASES: usize = 3;
 
 /// The settings of a token's branch. The login can read the empty ones, and a command or a connection string often has a key.
 pub const CLEARED_SETTINGS: &[(&str, &str)] = &[
@@ -29,11 +32,12 @@ const ALLOWED_OPTION_PATTERN: &str = "(?x)^(host|hostaddr|port|dbname|database|r
     |extensions|updatable|truncatable|fetch_size|batch_size|async_capable|parallel_commit|parallel_abort
     |keep_connections|analyze_sampling|filename|format|delimiter|quote|escape|null|default|encoding|on_error
     |reject_limit|log_verbosity|force_not_null|force_null)=(?!.*(=|@|://))|^header=(true|false|on|off|match|0|1)$";
-const OPTION_COLUMNS: [(&str, &str); 4] = [
-    ("pg_foreign_data_wrapper", "fdwoptions"),
-    ("pg_foreign_server", "srvoptions"),
-    ("pg_foreign_table", "ftoptions"),
-    ("pg_attribute", "attfdwoptions"),
+/// The condition keeps the time of a start independent of the number of tables.
+const OPTION_COLUMNS: [(&str, &str, &str); 4] = [
+    ("pg_foreign_data_wrapper", "fdwoptions", "true"),
+    ("pg_foreign_server", "srvoptions", "true"),
+    ("pg_foreign_table", "ftoptions", "true"),
+    ("pg_attribute", "attfdwoptions", "attrelid = ANY (ARRAY(SELECT ftrelid FROM pg_foreign_table))"),
 ];
 
 /// `ANALYZE` copies a catalog's values into `pg_statistic`.
@@ -46,6 +50,7 @@ const RESET_FUNCTION_PRIVILEGES_SQL: &str = "
     WITH changed AS (
         UPDATE pg_proc SET proacl = initprivs FROM pg_init_privs
         WHERE classoid = 'pg_proc'::regclass AND objoid = oid AND proacl IS DISTINCT FROM initprivs
+        AND oid = ANY (ARRAY(SELECT objoid FROM pg_init_privs WHERE classoid = 'pg_proc'::regclass))
         AND prolang IN (SELECT oid FROM pg_language WHERE lanname <> 'sql' AND NOT lanpltrusted)
         AND NOT EXISTS (SELECT FROM aclexplode(initprivs) WHERE grantee = 0)
         RETURNING oid, initprivs)
@@ -82,30 +87,36 @@ fn build_privilege_revocation() -> String {
     )
 }
 
-/// The caller removes the roles' passwords.
-pub async fn remove_credentials(admin: &AdminSessions, session: &Client) -> Result<()> {
-    let revocation = build_privilege_revocation();
-    let statements = format!(
+/// Returns the statements for the shared catalogs. The caller removes the roles' passwords.
+pub fn build_shared_removal(admin: &AdminSessions) -> String {
+    format!(
         "UPDATE pg_authid SET rolreplication = false WHERE rolreplication AND oid IS DISTINCT FROM {}; \
-        {CLEAR_SHARED_CATALOGS_SQL}; {revocation}",
-        admin.build_superuser_oid()
-    );
-    session.batch_execute(&statements).await.map_err(convert_sql_error)?;
-    let build_option_removal = |(catalog, column)| {
+        {CLEAR_SHARED_CATALOGS_SQL}; {}",
+        admin.build_superuser_oid(),
+        build_privilege_revocation()
+    )
+}
+
+pub async fn list_databases(session: &Client) -> Result<Vec<CatalogText>> {
+    query_json(session, LIST_DATABASES_SQL).await
+}
+
+pub async fn remove_database_credentials(admin: &AdminSessions, databases: Vec<CatalogText>) -> Result<()> {
+    let build_option_removal = |(catalog, column, condition)| {
         format!(
             "UPDATE {catalog} SET {column} = \
             (SELECT array_agg(item) FROM unnest({column}) AS item WHERE item ~* '{ALLOWED_OPTION_PATTERN}') \
-            WHERE {column} IS NOT NULL \
+            WHERE {condition} AND {column} IS NOT NULL \
             AND EXISTS (SELECT FROM unnest({column}) AS item WHERE item !~* '{ALLOWED_OPTION_PATTERN}')"
         )
     };
     let option_removals = OPTION_COLUMNS.map(build_option_removal).join(";");
     let statements = format!("{option_removals}; {CLEAR_DATABASE_SQL}; {RESET_FUNCTION_PRIVILEGES_SQL}");
-    for name in query_json::<Vec<CatalogText>>(session, LIST_DATABASES_SQL).await? {
-        if let Some(database_session) = admin.open_unfenced_session_in(&name).await? {
-            let result = database_session.batch_execute(&statements).await.map_err(convert_sql_error);
-            result.add_context(|| format!("removing the credentials of database {name}"))?;
-        }
-    }
-    Ok(())
+    let statements = &statements;
+    let clear_database = |name: CatalogText| async move {
+        let Some(session) = admin.open_unfenced_session_in(&name).await? else { return Ok(()) };
+        let result = session.batch_execute(statements).await.map_err(convert_sql_error);
+        result.add_context(|| format!("removing the credentials of database {name}"))
+    };
+    stream::iter(databases).map(Ok).try_for_each_concurrent(MAX_CONCURRENT_DATABASES, clear_database).await
 }

@@ -6,10 +6,10 @@
 
 use std::time::Duration;
 
-use branchline_metadata::records::{TokenGrantRecord, TokenLogins};
+use branchline_metadata::records::{BranchRecord, TokenGrantRecord, TokenLogins};
 use branchline_rpc::calls::agent::{BRANCH_OWNER_ROLE, CreateOwnerRole, SetRoleLogin};
 use branchline_rpc::isolate_panic;
-use branchline_types::{BranchId, Error, ErrorKind, Result, ResultExt, Timestamp};
+use branchline_types::{BranchId, Error, Result, ResultExt, Secret, Timestamp};
 use rustix::process::Signal;
 use tokio::sync::MutexGuard;
 use tokio::time::{sleep, timeout};
@@ -19,7 +19,7 @@ use crate::admin::{
     AdminSessions, BOOTSTRAP_SUPERUSER_OID, build_comment_change, build_membership_deletion, build_name_expression,
     build_text_expression, convert_sql_error, query_json, roll_back_prepared_transactions,
 };
-use crate::credentials::{PRIVILEGED_ROLES_QUERY, remove_credentials};
+use crate::credentials::{PRIVILEGED_ROLES_QUERY, build_shared_removal, list_databases, remove_database_credentials};
 use crate::directory::ServerDirectory;
 use crate::records::Records;
 use crate::server::Server;
@@ -97,9 +97,7 @@ pub async fn create_owner_role(records: &Records, server: &Server, call: CreateO
         return Err(Error::refused(format!("no token owns branch {branch}")));
     }
     let mut login = lock_login(records, branch, server).await?;
-    // The password of a grant changes with `cluster_secret`.
-    let comment = format!("{} {password_id}", LoginMarker { branch, grant_id: Some(grant_id) }.format_comment());
-    let session = server.admin.open_session().await?;
+    let comment = format_login_comment(branch, grant_id, &password_id);
     // Setting the same password again would change its salt, and open connections could then not move.
     if server.admin.get_role_comment(MARKER_ROLE_OID).await?.as_ref() == Some(&comment) {
         return Ok(());
@@ -113,6 +111,16 @@ pub async fn create_owner_role(records: &Records, server: &Server, call: CreateO
     }
     // It is set first, because a statement that returns an error can still have committed.
     *login = Some(grant_id);
+    let session = server.admin.open_session().await?;
+    server.admin.execute_with_priority(&session, &build_owner_creation(&session, &verifier, &comment).await?).await
+}
+
+/// The password of a grant changes with `cluster_secret`.
+fn format_login_comment(branch: BranchId, grant_id: u64, password_id: &str) -> String {
+    format!("{} {password_id}", LoginMarker { branch, grant_id: Some(grant_id) }.format_comment())
+}
+
+async fn build_owner_creation(session: &Client, verifier: &Secret, marker_comment: &str) -> Result<String> {
     let owner_oid = build_owner_oid();
     let statements = CREATE_ROLE_SQL
         .replace("{role}", BRANCH_OWNER_ROLE)
@@ -120,10 +128,21 @@ pub async fn create_owner_role(records: &Records, server: &Server, call: CreateO
         .replace("{grantor}", &BOOTSTRAP_SUPERUSER_OID.to_string())
         .replace("{membership_deletion}", &build_membership_deletion(&format!("{owner_oid} IN (roleid, member)")))
         .replace("{verifier}", verifier.expose_value());
-    let grants: String = query_json(&session, &DATABASE_GRANTS_QUERY.replace("{role}", BRANCH_OWNER_ROLE)).await?;
-    let statements =
-        format!("{statements}; {grants}; {}", build_comment_change(MARKER_ROLE_OID, Some(comment.as_bytes())));
-    server.admin.execute_with_priority(&session, &statements).await
+    let grants: String = query_json(session, &DATABASE_GRANTS_QUERY.replace("{role}", BRANCH_OWNER_ROLE)).await?;
+    Ok(format!("{statements}; {grants}; {}", build_comment_change(MARKER_ROLE_OID, Some(marker_comment.as_bytes()))))
+}
+
+fn build_role_condition() -> String {
+    format!("NOT rolsuper AND pg_has_role('{BRANCH_OWNER_ROLE}', oid, 'SET')")
+}
+
+fn build_password_change(role: &str, verifier: &Secret) -> String {
+    let (name, verifier) = (build_name_expression(role), build_text_expression(verifier.expose_value()));
+    format!(
+        "UPDATE pg_authid SET rolpassword = {verifier}, rolvaliduntil = NULL \
+        WHERE rolname = {name} AND {} AND rolpassword IS DISTINCT FROM {verifier}",
+        build_role_condition()
+    )
 }
 
 /// The token gains no privilege: after `SET ROLE`, it could set that role's password itself.
@@ -135,7 +154,7 @@ pub async fn set_role_login(records: &Records, server: &Server, call: SetRoleLog
     }
     let session = server.admin.open_session().await?;
     let name = build_name_expression(&role);
-    let is_allowed = format!("NOT rolsuper AND pg_has_role('{BRANCH_OWNER_ROLE}', oid, 'SET')");
+    let is_allowed = build_role_condition();
     let query = format!(
         "SELECT to_json(ARRAY(SELECT json_build_array({is_allowed}, rolcanlogin) FROM pg_authid WHERE rolname = {name}))"
     );
@@ -144,31 +163,43 @@ pub async fn set_role_login(records: &Records, server: &Server, call: SetRoleLog
         Some((false, _)) => "it is a superuser, or branch_owner cannot SET ROLE to it",
         Some((_, false)) => "it lacks the attribute LOGIN",
         Some(_) => {
-            let Some(verifier) = verifier.map(|verifier| build_text_expression(verifier.expose_value())) else {
-                return Ok(());
-            };
-            let statement = format!(
-                "UPDATE pg_authid SET rolpassword = {verifier}, rolvaliduntil = NULL \
-                WHERE rolname = {name} AND {is_allowed} AND rolpassword IS DISTINCT FROM {verifier}"
-            );
-            return server.admin.execute_with_priority(&session, &statement).await;
+            let Some(verifier) = verifier else { return Ok(()) };
+            return server.admin.execute_with_priority(&session, &build_password_change(&role, &verifier)).await;
         }
     };
     Err(Error::refused(format!("a token cannot log in as role {role:?}: {problem}")))
 }
 
-/// Makes the URIs from before a reset valid. A role that the parent no longer has is skipped.
-async fn restore_logins(records: &Records, branch: BranchId, server: &Server) -> Result<()> {
-    let logins = records.branches.get_record(&branch).and_then(|record| record.token_logins.clone());
-    let Some(TokenLogins { grant_id, password_id, owner_verifier, role_verifiers }) = logins else { return Ok(()) };
-    let ignore_refusal = |error: Error| if error.kind == ErrorKind::Refused { Ok(()) } else { Err(error) };
-    let call = CreateOwnerRole { branch, grant_id, password_id, verifier: owner_verifier };
-    create_owner_role(records, server, call).await.or_else(ignore_refusal)?;
-    for (role, verifier) in role_verifiers {
-        let call = SetRoleLogin { branch, grant_id, role, verifier: Some(verifier) };
-        set_role_login(records, server, call).await.or_else(ignore_refusal)?;
-    }
-    Ok(())
+/// Replaces production's credentials by the recorded logins of the branch's token, and returns their grant's ID. The marker
+/// commits last and together with the logins, so the next start repeats an interrupted attempt.
+async fn replace_credentials(records: &Records, record: &BranchRecord, admin: &AdminSessions) -> Result<Option<u64>> {
+    let branch = record.id;
+    let session = admin.open_unfenced_session().await?;
+    // One of them could block the removal, or add a credential when the token commits it.
+    roll_back_prepared_transactions(admin, &session, "true").await?;
+    let databases = list_databases(&session).await?;
+    let change_roles = async {
+        let mut statements = vec!["BEGIN".to_owned(), build_shared_removal(admin), build_password_removal(admin)];
+        let mut valid_grant_id = None;
+        if let Some(TokenLogins { grant_id, password_id, owner_verifier, role_verifiers }) = &record.token_logins
+            && is_grant_valid(records, *grant_id, true).await
+        {
+            let comment = format_login_comment(branch, *grant_id, password_id);
+            statements.push(build_owner_creation(&session, owner_verifier, &comment).await?);
+            statements.extend(role_verifiers.iter().map(|(role, verifier)| build_password_change(role, verifier)));
+            valid_grant_id = Some(*grant_id);
+        } else {
+            statements.push(LoginMarker { branch, grant_id: None }.build_statements());
+        }
+        session.batch_execute(&statements.join("; ")).await.map_err(convert_sql_error).map(|()| valid_grant_id)
+    };
+    // No two of these write the same row.
+    let (grant_id, (), ()) = tokio::try_join!(
+        change_roles,
+        apply_password_rotation(records, branch, admin),
+        remove_database_credentials(admin, databases)
+    )?;
+    session.batch_execute("COMMIT").await.map_err(convert_sql_error).map(|()| grant_id)
 }
 
 /// Returns the grant ID of the token that has a login. A server that a swap has promoted knows it only from the marker.
@@ -308,14 +339,7 @@ async fn prepare_logins(records: &Records, branch: BranchId, admin: &AdminSessio
             Some(id) if !is_grant_valid(records, id, true).await => true,
             _ => return Ok(grant_id),
         },
-        _ if record.owner.is_some() => {
-            let session = admin.open_unfenced_session().await?;
-            // One of them could block the removal, or add a credential when the token commits it.
-            roll_back_prepared_transactions(admin, &session, "true").await?;
-            apply_password_rotation(records, branch, admin).await?;
-            remove_credentials(admin, &session).await?;
-            true
-        }
+        _ if record.owner.is_some() => return replace_credentials(records, &record, admin).await,
         Some(marker) => marker.grant_id.is_some(),
         None => has_legacy_login(records, branch, admin).await?,
     };
@@ -347,11 +371,7 @@ impl StartLoginCheck {
     pub async fn admit_clients(self, records: &Records, server: &Server) -> Result<()> {
         if self.is_needed {
             let preparation = isolate_panic(prepare_logins(records, self.branch, &server.admin));
-            let grant_id = preparation.await?;
-            *server.owner_login_lock.lock().await = grant_id;
-            if grant_id.is_none() {
-                isolate_panic(restore_logins(records, self.branch, server)).await?;
-            }
+            *server.owner_login_lock.lock().await = preparation.await?;
             apply_storage_limit(records, self.branch, server)?;
             write_login_rules(&server.directory, true)?;
             // The postmaster handles a pending reload before it accepts another connection.

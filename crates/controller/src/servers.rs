@@ -12,11 +12,15 @@ use crate::names::DatabaseNames;
 /// Sorts by the database's name, and then by the branch's age.
 pub async fn list_servers(controller: &Controller, databases: &DatabaseNames) -> Result<Vec<Server>> {
     let metadata = &controller.metadata;
-    let (computes, statuses) = tokio::try_join!(
+    let (mut computes, statuses) = tokio::try_join!(
         metadata.list_known_records::<ComputeRecord>(&()),
         metadata.list_known_records::<ComputeStatusRecord>(&())
     )?;
     databases.keys().try_for_each(|database| controller.computes.require_complete(database))?;
+    // `swap --all` could not name them.
+    computes.retain(|compute| {
+        controller.branches.get_record(&compute.branch).is_none_or(|branch| !branch.is_schema_copy())
+    });
     let states: HashMap<_, _> = statuses.iter().map(|status| (status.id, &status.state)).collect();
     let mut servers = Vec::new();
     for compute in &computes {

@@ -11,12 +11,14 @@ use object_store::path::Path;
 use object_store::{ObjectStore, ObjectStoreExt};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, mpsc};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::format::{list_backups, parse_cluster_id};
 use crate::mirror::Mirror;
 
 const MIN_UPLOAD_INTERVAL: Duration = Duration::from_millis(200);
+/// Applies instead while a command or a new branch's first client waits.
+const MIN_REQUESTED_UPLOAD_INTERVAL: Duration = Duration::from_millis(20);
 const RETRY_DELAY: Duration = Duration::from_millis(500);
 /// Each upload repeats all changes since the last full backup, so these bound its size and the age of its base.
 const MAX_CHANGED_KEYS: usize = 1000;
@@ -96,10 +98,12 @@ pub async fn back_up_metadata(metadata: &Metadata, objects: &dyn ObjectStore, tr
     let mirror = Mutex::<Mirror>::default();
     let upload_request = Notify::new();
     let pending_request = Notify::new();
+    let mirror_change = Notify::new();
     let handle_update = |update| {
         let mut mirror = mirror.lock();
         mirror.apply_update(update)?;
         if trigger == UploadTrigger::EachChange {
+            mirror_change.notify_one();
             upload_request.notify_one();
         } else if mirror.get_pending_request().is_some() {
             pending_request.notify_one();
@@ -159,8 +163,15 @@ pub async fn back_up_metadata(metadata: &Metadata, objects: &dyn ObjectStore, tr
             }
             if let Some(path) = uploaded_path {
                 let cluster_id = mirror.lock().get_cluster_id();
+                let included_revision = uploader.included_revision;
+                let wait_for_request = async {
+                    sleep(MIN_REQUESTED_UPLOAD_INTERVAL).await;
+                    while mirror.lock().get_pending_request().is_none_or(|revision| revision <= included_revision) {
+                        mirror_change.notified().await;
+                    }
+                };
                 let listing = uploader.take_replaced_backups(objects, path, cluster_id);
-                match tokio::join!(listing, sleep(MIN_UPLOAD_INTERVAL)).0 {
+                match tokio::join!(listing, timeout(MIN_UPLOAD_INTERVAL, wait_for_request)).0 {
                     Ok(paths) => paths.into_iter().for_each(|path| _ = deletion_sender.try_send(path)),
                     Err(error) => tracing::warn!(%error, "cannot list replaced metadata backups"),
                 }

@@ -46,6 +46,8 @@ const MAX_STREAM_COUNT: usize = 16;
 const CORES_PER_STREAM: usize = 4;
 /// The OIDs of the shared catalogs' directory and of the database `postgres`.
 const FIRST_DATABASES: [u32; 2] = [0, 5];
+/// The first start of a token's branch also removes the credentials of `template1`.
+const TEST_BRANCH_DATABASES: [u32; 3] = [0, 1, 5];
 const FIRST_USER_OID: u32 = 16384;
 const MAX_PAGES_PER_CATALOG: u32 = 128;
 
@@ -137,8 +139,14 @@ impl Warmer {
         limits: WarmingLimits,
     ) -> Self {
         let capacity_pages = server.get_statistics().capacity_pages as usize;
-        let (catalog_server, catalog_keys) =
-            (server.clone(), list_catalog_pages(state, limits.get_max_page_count().min(capacity_pages / 4)));
+        let (catalog_server, catalog_keys) = (
+            server.clone(),
+            list_catalog_pages(
+                state,
+                if limits.burst_detector.is_some() { &TEST_BRANCH_DATABASES } else { &FIRST_DATABASES },
+                limits.get_max_page_count().min(capacity_pages / 4),
+            ),
+        );
         let options = StreamOptions { class: ReadClass::Demand, min_stream_count: 1, max_pages_per_second: None };
         tokio::task::spawn_blocking(move || load_pages(&catalog_server, &catalog_keys, options, None, drop));
 
@@ -220,9 +228,9 @@ impl Warmer {
 
 /// Returns the pages that a first session is likely to read. It would fetch about 150 of them one at a time, and the
 /// hot set arrives too late for that, after two requests to the object store.
-fn list_catalog_pages(state: &StartState, max_page_count: usize) -> Vec<Key> {
+fn list_catalog_pages(state: &StartState, databases: &[u32], max_page_count: usize) -> Vec<Key> {
     let mut keys = Vec::new();
-    for listing in state.directories.iter().filter(|listing| FIRST_DATABASES.contains(&listing.directory.database)) {
+    for listing in state.directories.iter().filter(|listing| databases.contains(&listing.directory.database)) {
         let DatabaseDirectory { tablespace, database } = listing.directory;
         for size in listing.forks.iter().filter(|size| size.relation < FIRST_USER_OID && size.fork == Fork::Main) {
             let file =
