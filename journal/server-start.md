@@ -132,3 +132,35 @@ the start.
 |The agent closed the socket that had found a free port before PostgreSQL bound it|It keeps the socket bound, with `SO_REUSEADDR` and without listening|
 
 Afterwards `benchmarks/swap-series.sh` ran 1,000 swaps of an idle server without a failure, in one run.
+
+## A token's first start
+
+The target from `branch create` to the first row is 200 ms at p50. All earlier figures were for an administrator's branch on loopback. With a token, TLS and
+round trips of 500 µs it took 737 ms, of which the phase after PostgreSQL's start took 410 ms instead of 25. `strace` showed why: the removal of credentials entered
+`template1`, whose catalogs no batch had loaded, with 200 misses in series. It also scanned all of `pg_attribute`, which grows with the number of tables.
+
+One run of 12 starts for each variant, in release builds on 16 cores of a busy machine. The variants did not alternate, so 30 ms is within the noise.
+
+|Variant|First row, p50 / maximum, ms|Session phase of two starts, ms|`branch delete`, p50, ms|
+|---|---|---|---|
+|Before|737 / 824|407, 412|217|
+|All four changes|409 / 445|105, 110|167|
+|Without loading `template1`'s catalogs in the first batch|629 / 813|327, 349|165|
+|Without ending the metadata backup's interval of 200 ms for a waiting client|398 / 463|106, 132|320|
+|Without delaying the hot set by 500 ms|381 / 467|102, 130|172|
+
+- The batch gains 220 ms.
+- The fourth change cleans the databases concurrently, by index, and commits the roles once. It had no switch. The first and third rows put it at about 100 ms.
+- We expected the backup's interval to delay the first row, but the start still hides it. The change halves the commands that wait for a backup, so it stays.
+- We expected the hot set to compete with the start. The delay gained nothing, and was removed.
+
+**The target is missed, and no physical limit explains that.** Of about 405 ms, two commands' processes and connections take 80, the creation 30, the
+epoch, state and files 25, PostgreSQL 75, the session phase 105, the assignment and its status about 45, and the client's login and query 45. Next steps, none of them measured:
+
+1. Remove the credentials once, when a template is frozen. Its children then need only the roles' transaction, which could save 70 ms.
+2. Let `branch create` start the server and return the URI, which saves one command.
+3. A command uses 39 ms of CPU. The kernel's clearing of pages and its interrupts between cores lead its profile, so try a single-threaded runtime.
+4. The pool of postmasters above.
+
+With 5,000 idle branches of an administrator, on 3 shared cores, medians were 84 ms for `branch create`, 501 ms to the first row, 194 ms for `branch reset`, 1,282 ms for
+`branch diff` and 253 ms for `usage`. Just before, without them and under more load, they were 107, 868, 267, 2,121 and 114 ms. So only `usage` grew visibly.
