@@ -5,8 +5,9 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 
 /// The shim and the workspace packages that it depends on.
-const SOURCE_PACKAGES: [&str; 10] = [
+const SOURCE_PACKAGES: [&str; 11] = [
     "shim",
+    "keyed-hash",
     "session-protocol",
     "socket-loan",
     "compute-shared",

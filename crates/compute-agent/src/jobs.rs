@@ -35,6 +35,10 @@ async fn execute_task(context: &JobContext, task: JobTask) -> Result<Value> {
     let result = match task.kind {
         JobKind::Diff => to_value(branchline_revert::run_diff(context, decode_parameters(task)?).await?),
         JobKind::Revert => to_value(branchline_revert::run_reversal(context, decode_parameters(task)?).await?),
+        JobKind::ListMaskingRules => {
+            to_value(branchline_masking::run_rule_listing(context, decode_parameters(task)?).await?)
+        }
+        JobKind::Mask => to_value(branchline_masking::run_masking(context, decode_parameters(task)?).await?),
         JobKind::RevertTables => {
             to_value(branchline_revert::run_table_reversal(context, decode_parameters(task)?).await?)
         }

@@ -105,7 +105,8 @@ pub struct PreparedServer<'a> {
     installation: PostgresInstallation,
     ignored_settings: IgnoredSettings,
     shared_buffer_bytes: u64,
-    is_token_branch: bool,
+    /// The settings that the kind of branch requires.
+    branch_settings: &'static [(&'static str, &'static str)],
     log: BranchLog,
     replica_horizons: ReplicaHorizons,
     shared_guard: SharedServerGuard,
@@ -197,7 +198,11 @@ impl ServerFactory {
         })
         .await?;
         let log = self.server_logs.open_log(branch, format!("{}/{}", database.name, branch_record.name));
-        let is_token_branch = branch_record.owner.is_some();
+        let branch_settings = match branch_record.owner {
+            Some(_) => CLEARED_SETTINGS,
+            None if branch_record.is_internal() => branchline_masking::SERVER_SETTINGS,
+            None => &[],
+        };
         Ok(PreparedServer {
             factory: self,
             shared,
@@ -209,7 +214,7 @@ impl ServerFactory {
             installation,
             ignored_settings,
             shared_buffer_bytes,
-            is_token_branch,
+            branch_settings,
             log,
             replica_horizons: spec.replica_horizons.clone(),
             shared_guard,
@@ -247,10 +252,9 @@ impl PreparedServer<'_> {
         let session_key = SessionKey::derive_for_branch(&context.cluster_secret, shared.get_routing()?.branch);
         command.env(SESSION_KEY_VARIABLE, session_key.format_hex());
         let tls_settings = if context.tls.is_some() { crate::tls::create_certificate(&directory)? } else { &[] };
-        let cleared_settings = if self.is_token_branch { CLEARED_SETTINGS } else { &[] };
         let state_settings = wal_setup.list_settings(&directory)?;
         let state_settings: Vec<_> = state_settings.iter().map(|(name, value)| (*name, value.as_str())).collect();
-        let extra_settings = &[cleared_settings, extra_settings, &state_settings, tls_settings].concat();
+        let extra_settings = &[self.branch_settings, extra_settings, &state_settings, tls_settings].concat();
         settings::add_managed_settings(&mut command, factory.listen_address, port, shared_buffer_bytes, extra_settings);
         let wal_service = wal_setup.start_service(&factory.cluster, &shared, &directory).await?;
         let (server_directory, shared_server) = (directory.clone(), shared.clone());

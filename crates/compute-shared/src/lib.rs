@@ -80,6 +80,8 @@ pub use wal_service::{
 
 /// The name of a server's shared directory, which is a sibling of its data directory.
 pub const SHARED_DIRECTORY_NAME: &str = "shim";
+/// The name of the shim in that directory.
+pub const SHIM_LIBRARY_NAME: &str = "libbranchline_shim.so";
 /// A session on the Unix socket with this `application_name` takes none of the `max_connections` process slots.
 pub const AGENT_APPLICATION_NAME: &str = "branchline agent";
 /// An agent's transaction lists in this setting, one on each line, the tables for which `history` shows `REVERT`.

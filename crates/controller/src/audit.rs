@@ -22,7 +22,7 @@ const MAX_LISTED_ENTRIES: usize = 10_000;
 const MAX_CONCURRENT_READS: usize = 64;
 const MAX_PARAMETER_BYTES: usize = 1000;
 /// Other fields, such as an import's URI and a database's settings, can hold passwords.
-const RECORDED_FIELDS: &str = "accept_collation_change dry_run \
+const RECORDED_FIELDS: &str = "accept_collation_change dry_run template \
                                allow_outbound branch cache_bytes databases discard_history endpoints force \
                                lifetime_seconds max_branch_count max_branch_ttl_seconds name node parent \
                                postgres_directory restore_logins retention_seconds rules scheduled_jobs_paused scope \

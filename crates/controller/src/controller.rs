@@ -20,7 +20,7 @@ use crate::clock::ClusterClock;
 use crate::liveness::{Liveness, NodeEvidence, Observations, decide_liveness};
 use crate::operation_records::OperationRecord;
 use crate::recent_faults::RecentFaults;
-use crate::records::{BranchSizeRecord, PurgeRecord};
+use crate::records::{BranchSizeRecord, PurgeRecord, TemplateRecord};
 use crate::reservations::Reservations;
 
 pub const RETRY_DELAY: Duration = Duration::from_millis(50);
@@ -60,6 +60,7 @@ pub struct Controller {
     pub shard_maps: TableCache<ShardMapRecord>,
     pub operations: TableCache<OperationRecord>,
     pub events: TableCache<EventRecord>,
+    pub templates: TableCache<TemplateRecord>,
     pub purges: TableCache<PurgeRecord>,
     pub branch_sizes: TableCache<BranchSizeRecord>,
     pub token_grants: TableCache<TokenGrantRecord>,
@@ -91,6 +92,7 @@ impl Controller {
             shard_maps: metadata.watch_table().await?,
             operations: metadata.watch_table().await?,
             events: metadata.watch_table().await?,
+            templates: metadata.watch_table().await?,
             purges: metadata.watch_table().await?,
             branch_sizes: metadata.watch_table().await?,
             token_grants: metadata.watch_table().await?,

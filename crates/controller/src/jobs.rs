@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use branchline_jobs::{CancelJob, GetJobProgress, JobStatus, JobTask, ReadJobOutput, RunJob, SnapshotId};
 use branchline_metadata::Transaction;
-use branchline_metadata::records::{BranchRecord, ComputeRecord, DatabaseRecord};
+use branchline_metadata::records::{BranchRecord, ComputeRecord, DatabaseRecord, Masking};
 use branchline_types::{BranchId, ComputeId, Error, ErrorKind, Lsn, NodeName, Result};
 use futures::future::{join_all, try_join_all};
 use serde::de::DeserializeOwned;
@@ -28,7 +28,7 @@ const MAX_RESTART_COUNT: u32 = 20;
 /// Removes the branches that a failed controller has left.
 const SNAPSHOT_TTL_SECONDS: u64 = 2 * 86_400;
 
-fn get_job_id(request_id: &str) -> String {
+pub fn get_job_id(request_id: &str) -> String {
     request_id.chars().take(16).collect()
 }
 
@@ -56,9 +56,20 @@ async fn list_snapshots(
     Ok(candidates.filter_map(|branch| Some((branch.name.strip_prefix(&prefix)?.parse().ok()?, branch.id))).collect())
 }
 
-async fn delete_snapshots(controller: &Controller, database: &DatabaseRecord, job: &str) -> Result<()> {
-    let snapshots = list_snapshots(controller, database, job).await?;
-    try_join_all(snapshots.into_values().map(|id| delete_snapshot(controller, database, id))).await.map(drop)
+async fn list_masking_copies(controller: &Controller, database: &DatabaseRecord, job: &str) -> Result<Vec<BranchId>> {
+    let mut branches = controller.metadata.list_known_records::<BranchRecord>(&database.id).await?;
+    let masking = Some(Masking::Running { job: job.into() });
+    branches.retain(|branch| branch.deleted_at.is_none() && branch.masking == masking);
+    Ok(branches.iter().map(|branch| branch.id).collect())
+}
+
+/// Deletes every temporary branch of `job`.
+pub async fn delete_snapshots(controller: &Controller, database: &DatabaseRecord, job: &str) -> Result<()> {
+    let (snapshots, copies) =
+        tokio::try_join!(list_snapshots(controller, database, job), list_masking_copies(controller, database, job))?;
+    try_join_all(snapshots.into_values().chain(copies).map(|id| delete_snapshot(controller, database, id)))
+        .await
+        .map(drop)
 }
 
 struct Supervisor<'a> {
@@ -179,17 +190,16 @@ impl Supervisor<'_> {
 }
 
 async fn describe_job(controller: &Controller, database: &DatabaseRecord, record: &OperationRecord) -> Option<Job> {
-    let (command, branch) = record.operation.get_job_target().filter(|_| record.outcome.is_none())?;
-    let branch = names::find_branch_without_waiting(controller, database, branch).await.ok()?;
+    let (command, name) = record.operation.get_job_target().filter(|_| record.outcome.is_none())?;
     let call = GetJobProgress { job: get_job_id(&record.request_id) };
-    let progress = computes::call_agent(controller, branch.id, &call, CALL_TIMEOUT).await.ok().flatten().flatten();
-    Some(Job {
-        id: call.job,
-        command: command.into(),
-        branch: branch.value.name,
-        started_at: record.changed_at,
-        progress,
-    })
+    let (id, branch) = if record.operation.get_template().is_some() {
+        (list_masking_copies(controller, database, &call.job).await.ok()?.pop(), name.to_owned())
+    } else {
+        let branch = names::find_branch_without_waiting(controller, database, name).await.ok()?;
+        (Some(branch.id), branch.value.name)
+    };
+    let progress = async { computes::call_agent(controller, id?, &call, CALL_TIMEOUT).await.ok()?? }.await;
+    Some(Job { id: call.job, command: command.into(), branch, started_at: record.changed_at, progress })
 }
 
 pub async fn list_jobs(controller: &Controller, database: &DatabaseRecord) -> Result<Vec<Job>> {

@@ -79,6 +79,7 @@ mod swap;
 mod table_restores;
 mod targets;
 mod template_records;
+mod templates;
 mod test_branches;
 mod time_barrier;
 mod token_limits;

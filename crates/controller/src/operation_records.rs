@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::api::{
     CreateEndpoint, DiffTransactions, RestoreBranch, RestoreTable, RevertTransactions, SetEndpoint, SwapCompute,
-    UpdateEndpoint,
+    TemplateSettings, UpdateEndpoint,
 };
 
 pub type Outcome = Result<serde_json::Value>;
@@ -43,6 +43,7 @@ pub enum Operation {
     Diff { branch: String, options: DiffTransactions },
     Revert { branch: String, options: RevertTransactions },
     RestoreTable { branch: String, options: RestoreTable },
+    MaskTemplate { name: String, settings: TemplateSettings, is_new: bool },
 }
 
 impl Operation {
@@ -53,14 +54,26 @@ impl Operation {
             | Self::CreateEndpoint { .. }
             | Self::UpdateEndpoint { .. }
             | Self::DeleteEndpoint { .. } => true,
-            Self::Swap { .. } | Self::Diff { .. } | Self::Revert { .. } | Self::RestoreTable { .. } => false,
+            Self::Swap { .. }
+            | Self::Diff { .. }
+            | Self::Revert { .. }
+            | Self::RestoreTable { .. }
+            | Self::MaskTemplate { .. } => false,
         }
     }
 
-    /// Returns the command and the branch's name, if the operation runs a job.
+    /// The operations of one template run one at a time.
+    pub fn get_template(&self) -> Option<&String> {
+        if let Self::MaskTemplate { name, .. } = self { Some(name) } else { None }
+    }
+
+    /// Returns the command and the name of its branch or template, if the operation runs a job.
     pub fn get_job_target(&self) -> Option<(&'static str, &str)> {
         match self {
             Self::RestoreTable { branch, .. } => Some(("table restore", branch)),
+            Self::MaskTemplate { name, is_new, .. } => {
+                Some((if *is_new { "template create" } else { "template refresh" }, name))
+            }
             Self::Diff { branch, .. } => Some(("diff", branch)),
             Self::Revert { branch, options } => Some((if options.apply { "revert --apply" } else { "revert" }, branch)),
             Self::Restore { .. }
@@ -79,5 +92,9 @@ pub fn list_runnable(mut records: Vec<Arc<Versioned<OperationRecord>>>) -> Vec<A
     records.sort_by_key(|record| record.revision);
     let mut busy_databases = HashSet::new();
     records.retain(|record| !record.operation.changes_routes() || busy_databases.insert(record.database));
+    let mut busy_templates = HashSet::new();
+    records.retain(|record| {
+        record.operation.get_template().is_none_or(|name| busy_templates.insert((record.database, name.clone())))
+    });
     records
 }

@@ -1,7 +1,7 @@
 //! Records that only controllers read.
 
 use branchline_metadata::define_record;
-use branchline_types::{BranchId, DatabaseId, Lsn, Timestamp};
+use branchline_types::{BranchId, DatabaseId, Lsn, Secret, Timestamp};
 use serde::{Deserialize, Serialize};
 
 /// Proves that one step of an API request took effect.
@@ -75,3 +75,33 @@ pub struct BranchSizeRecord {
     pub byte_count: u64,
 }
 define_record!(BranchSizeRecord, "branch-sizes", BranchId, |size| size.branch);
+/// It exists only once a masking has completed. Templates and branches share their names.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct TemplateRecord {
+    pub name: String,
+    /// The current version: a branch with `Masking::Frozen`.
+    pub branch: BranchId,
+    pub definition: TemplateDefinition,
+    pub masking_lsn: Lsn,
+    /// When the current version was forked from the source.
+    pub source_time: Timestamp,
+    pub refreshed_at: Timestamp,
+    /// The time and the message of the latest refresh, if it failed.
+    pub last_failure: Option<(Timestamp, String)>,
+}
+define_record!(TemplateRecord, "templates", (DatabaseId, String), |template| (
+    template.branch.get_database(),
+    template.name.clone()
+));
+
+/// What a refresh needs. `TemplateSettings` describes the fields.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct TemplateDefinition {
+    pub source: String,
+    pub rules: String,
+    /// The key of `hash` is derived from this value and `cluster_secret`, so etcd alone does not reveal it.
+    pub key_seed: Secret,
+    pub refresh_interval_seconds: Option<u64>,
+    pub job_count: usize,
+    pub rewrites_all_tables: bool,
+}

@@ -29,6 +29,10 @@ pub async fn list_servers(controller: &Controller, databases: &DatabaseNames) ->
             Some(cached) => cached,
             None => metadata.get_required::<BranchRecord>(&compute.branch).await?.into(),
         };
+        // No command can name a template's copy.
+        if branch.is_internal() {
+            continue;
+        }
         for assigned in compute.get_servers() {
             let spec = assigned.get_spec();
             let (pid, version, started_at) = match states.get(&spec.id) {

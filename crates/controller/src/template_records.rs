@@ -1,36 +1,12 @@
-//! The record of a template, which names its current version.
+//! Finds a template, and the branch that holds its current version.
 
+use branchline_metadata::Versioned;
 use branchline_metadata::records::{BranchRecord, DatabaseRecord};
-use branchline_metadata::{Versioned, define_record};
-use branchline_types::{BranchId, DatabaseId, Error, Result, Secret, Timestamp};
-use serde::{Deserialize, Serialize};
+use branchline_types::{Error, Result};
 
 use crate::controller::Controller;
 use crate::names;
-
-/// It exists only once a masking has completed. Templates and branches share their names.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct TemplateRecord {
-    pub name: String,
-    /// The current version: a branch with `Masking::Frozen`.
-    pub branch: BranchId,
-    /// The name of the branch that a refresh copies.
-    pub source: String,
-    /// The text of the rules file.
-    pub rules: String,
-    /// The key of `hash` is derived from this value and `cluster_secret`, so etcd alone does not reveal it.
-    pub key_seed: Secret,
-    pub refresh_interval_seconds: Option<u64>,
-    /// When the current version was forked from the source.
-    pub source_time: Timestamp,
-    pub refreshed_at: Timestamp,
-    /// The time and the message of the latest refresh, if it failed.
-    pub last_failure: Option<(Timestamp, String)>,
-}
-define_record!(TemplateRecord, "templates", (DatabaseId, String), |template| (
-    template.branch.get_database(),
-    template.name.clone()
-));
+pub use crate::records::{TemplateDefinition, TemplateRecord};
 
 pub async fn find_template(
     controller: &Controller,

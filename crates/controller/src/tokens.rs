@@ -112,7 +112,7 @@ pub fn check_routable(database: &DatabaseRecord, branch: &BranchRecord) -> Resul
 }
 
 /// The secret never enters etcd, and every controller derives the same one from `seed`.
-fn derive_secret(controller: &Controller, purpose: &str, seed: &str) -> String {
+pub fn derive_secret(controller: &Controller, purpose: &str, seed: &str) -> String {
     let key = blake3::derive_key(purpose, controller.context.cluster_secret.expose_value().as_bytes());
     blake3::keyed_hash(&key, seed.as_bytes()).to_hex().to_string()
 }

@@ -17,6 +17,8 @@ pub enum JobKind {
     /// A reversal of a drop or a truncation.
     RevertTables,
     RestoreTable,
+    ListMaskingRules,
+    Mask,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

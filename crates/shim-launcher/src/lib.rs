@@ -24,15 +24,14 @@ use std::process::Command;
 use std::sync::Mutex;
 
 pub use branchline_compute_shared::ENFORCED_SETTINGS;
-use branchline_compute_shared::{DESCRIPTORS_VARIABLE, SHARED_DIRECTORY_NAME, SharedServer};
+use branchline_compute_shared::{DESCRIPTORS_VARIABLE, SHARED_DIRECTORY_NAME, SHIM_LIBRARY_NAME, SharedServer};
 use branchline_types::{Result, ResultExt};
 pub use imports::check_imports;
 
 static LIBRARY: &[u8] = include_bytes!(env!("SHIM_LIBRARY_PATH"));
-const LIBRARY_NAME: &str = "libbranchline_shim.so";
 
 fn write_library(directory: &Path) -> Result<PathBuf> {
-    let library_path = directory.join(LIBRARY_NAME);
+    let library_path = directory.join(SHIM_LIBRARY_NAME);
     // A server that ran in this directory before may still have the old file mapped.
     if !library_path.exists() {
         fs::write(&library_path, LIBRARY)
@@ -56,14 +55,14 @@ fn has_library_contents(path: &Path) -> bool {
 pub fn link_library(host_directory: &Path, server: &SharedServer) -> Result<()> {
     static HOST_COPY_LOCK: Mutex<()> = Mutex::new(());
     let _guard = HOST_COPY_LOCK.lock();
-    let host_path = host_directory.join(LIBRARY_NAME);
+    let host_path = host_directory.join(SHIM_LIBRARY_NAME);
     if !has_library_contents(&host_path) {
         if host_path.exists() {
             fs::remove_file(&host_path)?;
         }
         write_library(host_directory)?;
     }
-    Ok(fs::hard_link(host_path, server.get_directory().join(LIBRARY_NAME))?)
+    Ok(fs::hard_link(host_path, server.get_directory().join(SHIM_LIBRARY_NAME))?)
 }
 
 /// Makes `command` load the shim, and appends the enforced settings to its arguments.
@@ -73,7 +72,7 @@ pub fn link_library(host_directory: &Path, server: &SharedServer) -> Result<()> 
 pub fn configure_command(command: &mut Command, server: &SharedServer) -> Result<()> {
     write_library(server.get_directory())?;
     // A relative path needs no access to the ancestors, and has none of the spaces and colons that split `LD_PRELOAD`.
-    command.env("LD_PRELOAD", format!("../{SHARED_DIRECTORY_NAME}/{LIBRARY_NAME}"));
+    command.env("LD_PRELOAD", format!("../{SHARED_DIRECTORY_NAME}/{SHIM_LIBRARY_NAME}"));
     for (name, value) in ENFORCED_SETTINGS {
         command.arg("-c").arg(format!("{name}={value}"));
     }

@@ -48,6 +48,7 @@ mod inheritance;
 mod init_forks;
 mod interception;
 mod job_gate;
+mod keyed_hash;
 mod late_cancellation;
 mod lease;
 mod library_loading;

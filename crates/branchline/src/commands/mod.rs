@@ -24,6 +24,7 @@ mod schema_diff;
 mod server;
 mod swap;
 mod table;
+mod template;
 mod usage;
 mod verify;
 
@@ -64,6 +65,9 @@ pub enum Command {
     /// Create, inspect and delete branches
     #[command(subcommand)]
     Branch(branch::BranchCommand),
+    /// Create, refresh and delete masked templates for test branches
+    #[command(subcommand)]
+    Template(template::TemplateCommand),
     /// Print the connection URI of a branch or an endpoint, with superuser credentials
     Uri(connect::UriArguments),
     /// Connect to a branch or an endpoint with psql
@@ -84,7 +88,7 @@ pub enum Command {
     /// Restore one table
     #[command(subcommand)]
     Table(table::TableCommand),
-    /// List and cancel the jobs of diff, revert and table restore
+    /// List and cancel the jobs of diff, revert, table restore and templates
     #[command(subcommand)]
     Job(job::JobCommand),
     /// Replace a branch's server, even one that is dead or hung
@@ -145,6 +149,7 @@ impl Command {
             Self::Database(DatabaseGroup::Import(command)) => command.run_command(session).await,
             Self::Database(DatabaseGroup::AccessRules(arguments)) => arguments.run_command(session).await,
             Self::Branch(command) => command.run_command(session).await,
+            Self::Template(command) => command.run_command(session).await,
             Self::Uri(arguments) => arguments.run_command(session).await,
             Self::Logs(arguments) => arguments.run_command(session).await,
             Self::Psql(arguments) => arguments.run_command(session).await,

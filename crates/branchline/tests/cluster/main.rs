@@ -84,6 +84,7 @@ mod swap_readers;
 mod swap_results;
 mod swap_slots;
 mod swap_steps;
+mod templates;
 mod test_branches;
 mod tls;
 mod unlogged;

@@ -111,9 +111,13 @@ async fn record_requirements(records: &Records, branch: &BranchRecord, server: &
 }
 
 /// Keeps the `RequirementsRecord` of a primary's branch current. A token's branch only inherits, because every host probes
-/// what is recorded.
+/// what is recorded. So does a template's copy, whose hash function is temporary.
 pub async fn publish_requirements(records: &Records, branch: BranchId, server: &Server) {
-    let Some(branch) = records.branches.get_record(&branch).filter(|branch| branch.owner.is_none()) else { return };
+    let Some(branch) =
+        records.branches.get_record(&branch).filter(|branch| branch.owner.is_none() && !branch.is_internal())
+    else {
+        return;
+    };
     let (mut recorded_count, mut expiry_time) = (0, Some(Instant::now() + START_DELAY));
     let mut retry_delay = POLL_INTERVAL;
     loop {

@@ -15,6 +15,7 @@ mod import;
 mod reversal;
 mod schema_diff;
 mod server_logs;
+mod template;
 mod usage;
 mod verification;
 
@@ -32,6 +33,7 @@ pub use reversal::*;
 pub use schema_diff::*;
 use serde::{Deserialize, Serialize};
 pub use server_logs::*;
+pub use template::*;
 pub use usage::*;
 use utoipa::ToSchema;
 pub use verification::*;

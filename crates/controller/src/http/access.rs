@@ -28,6 +28,7 @@ const ROUTE_SCOPES: &[(Method, &str, TokenScope)] = &[
     (Method::GET, "/v1/usage", TokenScope::Read),
     (Method::GET, "/v1/servers", TokenScope::Read),
     (Method::GET, "/v1/databases/{database}", TokenScope::Read),
+    (Method::GET, "/v1/databases/{database}/templates", TokenScope::Read),
     (Method::GET, "/v1/databases/{database}/endpoints", TokenScope::Read),
     (Method::GET, "/v1/databases/{database}/branches", TokenScope::Read),
     (Method::GET, "/v1/databases/{database}/branches/{branch}", TokenScope::Read),
@@ -53,7 +54,9 @@ const ROUTE_SCOPES: &[(Method, &str, TokenScope)] = &[
 ];
 
 /// These protect or delete data, or revoke access, so they succeed only once the loss of etcd cannot undo them.
-const DURABLE_ROUTES: [(Method, &str); 11] = [
+const DURABLE_ROUTES: &[(Method, &str)] = &[
+    (Method::POST, "/v1/databases/{database}/templates/{template}/refresh"),
+    (Method::DELETE, "/v1/databases/{database}/templates/{template}"),
     (Method::DELETE, "/v1/databases/{database}/endpoints/{endpoint}"),
     (Method::POST, "/v1/databases/{database}/branches/{branch}/protect"),
     (Method::POST, "/v1/databases/{database}/branches/{branch}/undelete"),

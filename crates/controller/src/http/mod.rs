@@ -11,6 +11,7 @@ mod imports;
 mod nodes;
 mod openapi;
 mod reversals;
+mod templates;
 
 use std::sync::Arc;
 
@@ -56,6 +57,7 @@ pub fn build_routes(controller: Arc<Controller>) -> Result<Router> {
         .merge(imports::build_routes())
         .merge(nodes::build_routes())
         .merge(reversals::build_routes())
+        .merge(templates::build_routes())
         .split_for_parts();
     let document = openapi::complete_document(&document);
     let access_state = (controller.clone(), blake3::hash(token.trim().as_bytes()));

@@ -16,7 +16,7 @@ use crate::controller::{Controller, RETRY_DELAY};
 use crate::endpoint_definitions::{create_endpoint, delete_endpoint, update_endpoint};
 use crate::operation_records::{Operation, OperationRecord, Outcome, list_runnable};
 use crate::request::RequestId;
-use crate::{endpoints, restore, reversals, swap, table_restores};
+use crate::{endpoints, restore, reversals, swap, table_restores, templates};
 
 /// An older operation neither starts nor resumes, so that production does not move long after its command has failed.
 /// A command that still waits submits it again. A job can run for hours, so it always resumes.
@@ -101,6 +101,12 @@ async fn execute_operation(controller: &Controller, record: &Arc<Versioned<Opera
             let database = load_database.await?;
             encode_result(
                 Box::pin(reversals::revert_transactions(controller, &request, &database, branch, options)).await,
+            )
+        }
+        Operation::MaskTemplate { name, settings, is_new } => {
+            let database = load_database.await?;
+            encode_result(
+                Box::pin(templates::build_version(controller, &request, &database, name, settings, *is_new)).await,
             )
         }
         Operation::Swap { branch, options } => {

@@ -17,6 +17,7 @@ mod server_balance;
 mod shards;
 mod splits;
 mod standbys;
+mod templates;
 mod timelines;
 
 use std::collections::HashSet;
@@ -53,6 +54,7 @@ pub async fn run_reconcilers(controller: Arc<Controller>) -> Infallible {
     let mut replica_reconciler = replicas::ReplicaReconciler::new(controller.clone());
     let restored_log_reconciler = restored_logs::RestoredLogReconciler::new(&controller);
     let login_reconciler = logins::LoginReconciler::new(&controller);
+    let template_reconciler = templates::TemplateReconciler::new(&controller);
     let timeline_reconciler = timelines::TimelineReconciler::new(&controller);
     metrics::register_endpoint_gauges(&controller);
     metrics::register_dependency_gauge(&controller);
@@ -86,6 +88,7 @@ pub async fn run_reconcilers(controller: Arc<Controller>) -> Infallible {
         never = crate::token_limits::enforce_storage_limits(&controller, || leadership.is_leader()) => never,
         never = repeat_as_leader(&leadership, SLOW_INTERVAL, || restored_log_reconciler.start_steps()) => never,
         never = repeat_as_leader(&leadership, SLOW_INTERVAL, || login_reconciler.start_steps()) => never,
+        never = repeat_as_leader(&leadership, SLOW_INTERVAL, || template_reconciler.start_steps()) => never,
         never = repeat_as_leader(&leadership, SLOW_INTERVAL, || timeline_reconciler.start_steps()) => never,
         never = repeat_as_leader(&leadership, SLOW_INTERVAL, || standby_reconciler.start_steps()) => never,
         never = repeat_as_leader(&leadership, SLOW_INTERVAL, || server_balancer.start_steps()) => never,

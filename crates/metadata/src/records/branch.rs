@@ -65,7 +65,7 @@ pub const INTERNAL_NAME_PREFIX: char = '+';
 #[serde(rename_all = "snake_case")]
 pub enum Masking {
     /// The copy that a job is masking. It has raw data, and admits no client.
-    Running,
+    Running { job: String },
     /// One version of a template. It never has a server or WAL.
     Frozen(MaskedOrigin),
     /// A branch whose parent is the template.
@@ -108,7 +108,7 @@ impl BranchRecord {
 
     pub fn get_masked_origin(&self) -> Option<&MaskedOrigin> {
         match self.masking.as_ref()? {
-            Masking::Running => None,
+            Masking::Running { .. } => None,
             Masking::Frozen(origin) | Masking::Child(origin) | Masking::Descendant(origin) => Some(origin),
         }
     }
@@ -126,7 +126,7 @@ impl BranchRecord {
 
     /// An internal branch belongs to a template, and has no `BranchNameRecord`.
     pub fn is_internal(&self) -> bool {
-        matches!(self.masking, Some(Masking::Running | Masking::Frozen(_)))
+        matches!(self.masking, Some(Masking::Running { .. } | Masking::Frozen(_)))
     }
 
     /// Returns the template's name for an internal branch.

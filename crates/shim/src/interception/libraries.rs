@@ -68,7 +68,9 @@ impl LoadedObject {
             if handle.is_null() {
                 return false;
             }
-            let is_extension = *self.path != 0 && !libc::dlsym(handle, c"Pg_magic_func".as_ptr()).is_null();
+            // The first global definition is the shim's own.
+            let address = libc::dlsym(handle, c"Pg_magic_func".as_ptr()).addr();
+            let is_extension = address != 0 && address != find_symbol(c"Pg_magic_func");
             libc::dlclose(handle);
             is_extension
         }

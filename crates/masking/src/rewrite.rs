@@ -1,0 +1,184 @@
+//! Gives a table new files that hold only its masked rows.
+//!
+//! The table exchanges its files with an empty staging table, and then gets the staging table's rows back through its
+//! rules. Its definition never changes, so its views, policies, triggers and grants need no handling, and PostgreSQL
+//! itself checks constraints, computes generated columns and routes rows to partitions.
+
+use branchline_types::{Error, Result, ResultExt, Secret};
+use futures::future::try_join_all;
+use tokio_postgres::types::Type;
+
+use crate::catalog::{Database, Member};
+use crate::hash::WORK_SCHEMA;
+use crate::plan::TablePlan;
+use crate::session::{Session, SessionPool, redact_error};
+
+/// Sessions copy a table in ranges of this many blocks.
+const RANGE_BLOCK_COUNT: u64 = 4096;
+const EXPRESSION_SETTINGS: &str = "SET search_path = pg_catalog, public, pg_temp";
+
+fn format_oids<'a>(members: impl IntoIterator<Item = &'a Member>) -> String {
+    members.into_iter().map(|member| member.oid.to_string()).collect::<Vec<_>>().join(", ")
+}
+
+fn format_staging_name(member: &Member) -> String {
+    format!("{WORK_SCHEMA}.raw_{}", member.oid)
+}
+
+/// Refuses an invalid expression before any table is rewritten. It reads no row, so PostgreSQL's message is safe to show.
+pub async fn check_statements(pool: &SessionPool<'_>, database: &Database, tables: &[TablePlan<'_>]) -> Result<()> {
+    let session = pool.open_session(Some(&database.name)).await?;
+    session.execute_statements(EXPRESSION_SETTINGS).await?;
+    for plan in tables.iter().filter(|plan| plan.database == database.name && plan.is_rewritten()) {
+        let result = session.client.prepare_typed(&plan.build_insertion(&plan.table.name), &[Type::TEXT]).await;
+        let convert_error = |error: tokio_postgres::Error| match error.as_db_error() {
+            Some(cause) if ["0A", "22", "3F", "42"].contains(&&cause.code().code()[..2]) => {
+                Error::refused(cause.message())
+            }
+            _ => redact_error(error),
+        };
+        result.map_err(convert_error).add_context(|| plan.describe_table())?;
+    }
+    Ok(())
+}
+
+/// A table whose rows to rewrite, if it has any, are in staging tables.
+pub struct DetachedTable<'a> {
+    plan: &'a TablePlan<'a>,
+    /// The statements that end the suspension of its indexes and triggers.
+    restoration: Option<String>,
+}
+
+pub async fn detach_table<'a>(pool: &SessionPool<'_>, plan: &'a TablePlan<'a>) -> Result<DetachedTable<'a>> {
+    if !plan.is_rewritten() {
+        return Ok(DetachedTable { plan, restoration: None });
+    }
+    let session = pool.open_session(Some(plan.database)).await?;
+    let restoration = Some(suspend_side_effects(&session, plan).await?);
+    exchange_files(&session, plan).await.add_context(|| plan.describe_table())?;
+    Ok(DetachedTable { plan, restoration })
+}
+
+impl DetachedTable<'_> {
+    /// Inserts the masked rows, and collects the table's statistics. Returns the number of inserted rows.
+    pub async fn mask_rows(self, pool: &SessionPool<'_>, key: &Secret) -> Result<u64> {
+        let Self { plan, restoration } = self;
+        let masking = async {
+            let row_count = match restoration {
+                Some(restoration) => rewrite_table(pool, plan, key, &restoration).await?,
+                None => 0,
+            };
+            pool.execute_statements(plan.database, &format!("ANALYZE {}", plan.table.name)).await?;
+            Ok::<_, Error>(row_count)
+        };
+        masking.await.add_context(|| plan.describe_table())
+    }
+}
+
+async fn rewrite_table(pool: &SessionPool<'_>, plan: &TablePlan<'_>, key: &Secret, restoration: &str) -> Result<u64> {
+    let open_session = || pool.open_session(Some(plan.database));
+    let row_counts = try_join_all(plan.rewritten_members.iter().map(async |member| {
+        let block_count = count_blocks(&open_session().await?, member).await?;
+        let insertion = &plan.build_insertion(&format_staging_name(member));
+        try_join_all((0..block_count).step_by(RANGE_BLOCK_COUNT as usize).map(async |start| {
+            let end = block_count.min(start + RANGE_BLOCK_COUNT);
+            let statement = format!("{insertion} WHERE ctid >= '({start},0)' AND ctid < '({end},0)'");
+            let session = open_session().await?;
+            session.execute_statements(&format!("{EXPRESSION_SETTINGS}; SET enable_seqscan = off")).await?;
+            let statement = session.client.prepare_typed(&statement, &[Type::TEXT]).await.map_err(redact_error)?;
+            session.client.execute(&statement, &[&key.expose_value()]).await.map_err(redact_error)
+        }))
+        .await
+    }))
+    .await?;
+
+    let oids = format_oids(plan.rewritten_members.iter().copied());
+    let session = open_session().await?;
+    session.execute_statements(restoration).await?;
+    for member in &plan.rewritten_members {
+        session.execute_statements(&format!("DROP TABLE {}", format_staging_name(member))).await?;
+    }
+    let toast_renaming = format!(
+        "UPDATE pg_class SET relname = concat('pg_toast_', owner.oid, CASE pg_class.relkind WHEN 'i' THEN '_index' END) \
+        FROM pg_class owner JOIN pg_index ON indrelid = owner.reltoastrelid \
+        WHERE owner.oid IN ({oids}) AND pg_class.oid = ANY (ARRAY[indrelid, indexrelid])"
+    );
+    session.execute_statements(&toast_renaming).await?;
+    let query = format!("SELECT 'REINDEX INDEX ' || indexrelid::regclass FROM pg_index WHERE indrelid IN ({oids})");
+    let index_builds = session.query_texts(&query).await?;
+    drop(session);
+    try_join_all(index_builds.iter().map(|statement| pool.execute_statements(plan.database, statement))).await?;
+    Ok(row_counts.iter().flatten().sum())
+}
+
+/// Makes insertions skip indexes, triggers, rules and `NOT VALID` constraints. Returns the statements that undo that.
+async fn suspend_side_effects(session: &Session<'_>, plan: &TablePlan<'_>) -> Result<String> {
+    let oids = format_oids(&plan.table.members);
+    let unvalidated = format!("conrelid IN ({oids}) AND NOT convalidated");
+    let suspensions = [
+        ("pg_constraint", "oid", "conenforced", format!("contype = 'c' AND {unvalidated}")),
+        (
+            "pg_attribute",
+            "attrelid, attnum",
+            "attnotnull",
+            format!(
+                "(attrelid, attnum) IN (SELECT conrelid, conkey[1] FROM pg_constraint WHERE contype = 'n' AND {unvalidated})"
+            ),
+        ),
+        ("pg_class", "oid", "relhasindex", format!("oid IN ({oids})")),
+        ("pg_class", "oid", "relhasrules", format!("oid IN ({oids})")),
+        ("pg_class", "oid", "relhastriggers", format!("oid IN ({oids})")),
+    ];
+    let mut restoration = Vec::new();
+    for (catalog, key, flag, condition) in suspensions {
+        let statement = format!(
+            "UPDATE {catalog} SET {flag} = false WHERE {flag} AND {condition} \
+            RETURNING 'UPDATE {catalog} SET {flag} = true WHERE ({key}) = ' || ROW({key})::text"
+        );
+        restoration.extend(session.query_texts(&statement).await?);
+    }
+    Ok(restoration.join("; "))
+}
+
+async fn count_blocks(session: &Session<'_>, member: &Member) -> Result<u64> {
+    let staging = format_staging_name(member);
+    let query = format!("SELECT (pg_relation_size('{staging}') / current_setting('block_size')::int8)::text");
+    Ok(session.query_json(&query).await?[0])
+}
+
+/// Moves the table's files to staging tables, and leaves it empty. Its indexes are stale until they are rebuilt.
+async fn exchange_files(session: &Session<'_>, plan: &TablePlan<'_>) -> Result<()> {
+    for member @ Member { oid, .. } in plan.rewritten_members.iter().copied() {
+        let staging = format_staging_name(member);
+        let creation = format!(
+            "SELECT format('CREATE %s TABLE {staging} (%s) USING heap %s; ALTER TABLE {staging} OWNER TO %s', \
+                CASE relpersistence WHEN 'u' THEN 'UNLOGGED' END, \
+                (SELECT string_agg(concat_ws(' ', quote_ident(attname), CASE WHEN attisdropped THEN 'int4' \
+                    ELSE concat(format_type(atttypid, atttypmod), ' COLLATE ' || nullif(attcollation, 0)::regcollation) END), \
+                    ', ' ORDER BY attnum) FROM pg_attribute WHERE attrelid = {oid} AND attnum > 0), \
+                (SELECT 'TABLESPACE ' || quote_ident(spcname) FROM pg_tablespace WHERE oid = reltablespace), \
+                relowner::regrole) \
+            FROM pg_class WHERE oid = {oid}"
+        );
+        session.execute_generated(&creation).await?;
+        let pair = format!("ARRAY[{oid}::oid, '{staging}'::regclass::oid]");
+        let exchange = format!(
+            "UPDATE pg_attribute staged SET attisdropped = raw.attisdropped, atttypid = raw.atttypid, attlen = raw.attlen, \
+                attalign = raw.attalign, attbyval = raw.attbyval, atthasmissing = raw.atthasmissing, attmissingval = raw.attmissingval \
+            FROM pg_attribute raw WHERE staged.attrelid = '{staging}'::regclass AND raw.attrelid = {oid} \
+                AND raw.attnum = staged.attnum AND (raw.attisdropped OR raw.atthasmissing); \
+            UPDATE pg_attribute SET atthasmissing = false, attmissingval = NULL WHERE attrelid = {oid} AND attmissingval IS NOT NULL; \
+            UPDATE pg_class SET reloptions = (SELECT toast.reloptions FROM pg_class toast \
+                JOIN pg_class owner ON toast.oid = owner.reltoastrelid WHERE owner.oid = {oid}) \
+            WHERE oid = (SELECT reltoastrelid FROM pg_class WHERE oid = '{staging}'::regclass); \
+            UPDATE pg_class SET relfilenode = other.relfilenode, reltoastrelid = other.reltoastrelid, \
+                relfrozenxid = other.relfrozenxid, relminmxid = other.relminmxid, relpages = other.relpages, \
+                reltuples = other.reltuples, relallvisible = 0, relallfrozen = 0 \
+            FROM pg_class other WHERE pg_class.oid = ANY ({pair}) AND other.oid = ANY ({pair}) AND other.oid <> pg_class.oid; \
+            UPDATE pg_depend SET refobjid = oid FROM pg_class \
+            WHERE oid = ANY ({pair}) AND classid = 'pg_class'::regclass AND objid = reltoastrelid"
+        );
+        session.execute_statements(&exchange).await?;
+    }
+    Ok(())
+}

@@ -1,0 +1,92 @@
+//! A bounded number of SQL sessions, whose errors reveal no value of a row.
+
+use branchline_compute_shared::COPY_ROLE_SETTING;
+use branchline_jobs::JobContext;
+use branchline_types::{Error, Result};
+use serde::de::DeserializeOwned;
+use tokio::sync::{Semaphore, SemaphorePermit};
+use tokio_postgres::Client;
+
+const SETTINGS: &str = "SET search_path = pg_catalog, pg_temp; SET client_encoding = UTF8; SET timezone = UTC; \
+    SET row_security = off; SET session_replication_role = replica; SET allow_system_table_mods = on; \
+    SET lock_timeout = 0; SET default_tablespace = ''; SET work_mem = '64MB'; SET maintenance_work_mem = '256MB'; \
+    SET vacuum_cost_delay = 0; SET enable_tidscan = on; SET application_name = 'branchline masking'; \
+    SET client_connection_check_interval = '1s'";
+
+pub struct SessionPool<'a> {
+    context: &'a JobContext,
+    permits: Semaphore,
+}
+
+impl<'a> SessionPool<'a> {
+    pub fn new(context: &'a JobContext, max_session_count: usize) -> Self {
+        Self { context, permits: Semaphore::new(max_session_count) }
+    }
+
+    /// A caller that holds a session must not open another. `None` selects any PostgreSQL database.
+    pub async fn open_session(&self, database: Option<&str>) -> Result<Session<'_>> {
+        let permit = self.permits.acquire().await.expect("the semaphore is never closed");
+        let session = Session { client: self.context.open_session(database).await?, _permit: permit };
+        // Constraints and generated columns then call ordinary roles' functions as their owners.
+        session.execute_statements(&format!("{SETTINGS}; SET {COPY_ROLE_SETTING} = 0")).await?;
+        Ok(session)
+    }
+
+    pub async fn execute_statements(&self, database: &str, statements: &str) -> Result<()> {
+        self.open_session(Some(database)).await?.execute_statements(statements).await
+    }
+}
+
+pub struct Session<'a> {
+    pub client: Client,
+    _permit: SemaphorePermit<'a>,
+}
+
+impl Session<'_> {
+    pub async fn execute_statements(&self, statements: &str) -> Result<()> {
+        self.client.batch_execute(statements).await.map_err(redact_error)
+    }
+
+    /// Each row of `query` is one JSON text.
+    pub async fn query_json<T: DeserializeOwned>(&self, query: &str) -> Result<Vec<T>> {
+        self.query_texts(query).await?.iter().map(|text| serde_json::from_str(text).map_err(Error::internal)).collect()
+    }
+
+    pub async fn query_texts(&self, query: &str) -> Result<Vec<String>> {
+        let rows = self.client.query_typed(query, &[]).await.map_err(redact_error)?;
+        rows.iter().map(|row| row.try_get(0).map_err(Error::internal)).collect()
+    }
+
+    /// Runs each row of `query` as a transaction of its own.
+    pub async fn execute_generated(&self, query: &str) -> Result<()> {
+        for statements in self.query_texts(query).await? {
+            self.execute_statements(&statements).await?;
+        }
+        Ok(())
+    }
+}
+
+/// Keeps only the SQLSTATE and the names of objects. PostgreSQL's message and detail can quote a row's raw values.
+pub fn redact_error(error: tokio_postgres::Error) -> Error {
+    let Some(error) = error.as_db_error() else {
+        return Error::unavailable(format!("the connection to PostgreSQL failed: {error}"));
+    };
+    let code = error.code().code();
+    let problem = match (code, &code[..2]) {
+        ("23502", _) => "a masked value is null in a NOT NULL column",
+        ("23505" | "23P01", _) => "the masked values are not unique",
+        ("23514", _) => "a masked row violates a check constraint, or fits no partition",
+        ("22001" | "22003", _) => "a masked value is too long or too large for its column",
+        (_, "22") => "an expression is invalid for a row's values",
+        _ => "PostgreSQL refused a statement",
+    };
+    let names = [("constraint", error.constraint()), ("column", error.column()), ("routine", error.routine())];
+    let names: String = names.iter().filter_map(|(kind, name)| Some(format!(", {kind} {}", (*name)?))).collect();
+    let message = format!("{problem} (SQLSTATE {code}{names})");
+    match (code, &code[..2]) {
+        // A branch without outbound access reports this for a foreign table.
+        ("08001", _) => Error::refused(message),
+        (_, "08" | "40" | "53" | "57" | "58" | "BL") => Error::unavailable(message),
+        _ => Error::refused(message),
+    }
+}

@@ -1,0 +1,39 @@
+-- Every user table that is not a partition, with its columns and the tables of its partition tree.
+WITH RECURSIVE base_types (oid, base_oid) AS (
+    SELECT oid, oid FROM pg_type WHERE typtype <> 'd'
+    UNION ALL
+    SELECT domain.oid, base_oid FROM pg_type domain JOIN base_types ON typbasetype = base_types.oid
+), members AS (
+    SELECT coalesce(pg_partition_root(oid)::oid, oid) AS root_oid, json_agg(json_build_object(
+        'oid', oid::int8,
+        'name', oid::regclass::text,
+        'has_rows', relkind = 'r',
+        'is_heap', relam IN (SELECT oid FROM pg_am WHERE amhandler = 'heap_tableam_handler'::regproc),
+        'is_unlogged', relpersistence = 'u',
+        'has_dropped_column', EXISTS (SELECT FROM pg_attribute WHERE attrelid = pg_class.oid AND attisdropped),
+        'estimated_block_count', greatest(relpages, 0)
+    )) AS members
+    FROM pg_class WHERE relkind IN ('r', 'p') AND relpersistence <> 't' AND oid >= 16384
+    GROUP BY root_oid
+), columns AS (
+    SELECT root_oid, json_agg(json_build_object(
+        'name', attname,
+        'quoted_name', quote_ident(attname),
+        'type_name', format_type(atttypid, atttypmod),
+        'base_type_name', format_type(base_oid, NULL),
+        'is_string', typcategory = 'S',
+        'is_generated', attgenerated <> ''
+    ) ORDER BY attnum) AS columns
+    FROM members JOIN pg_attribute ON attrelid = root_oid AND attnum > 0 AND NOT attisdropped
+    JOIN base_types ON base_types.oid = atttypid JOIN pg_type ON pg_type.oid = base_oid
+    GROUP BY root_oid
+)
+SELECT json_build_object(
+    'name', format('%I.%I', nspname, relname),
+    'alias', quote_ident(relname),
+    'columns', coalesce(columns, '[]'),
+    'members', members
+)::text
+FROM members LEFT JOIN columns USING (root_oid)
+JOIN pg_class ON pg_class.oid = root_oid JOIN pg_namespace ON pg_namespace.oid = relnamespace
+ORDER BY nspname, relname
