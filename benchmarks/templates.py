@@ -34,7 +34,9 @@ TESTS = [
 
 
 def run_branchline(*arguments: str) -> str:
-    return subprocess.run([os.environ["BRANCHLINE"], *arguments], check=True, text=True, stdout=subprocess.PIPE).stdout.strip()
+    return subprocess.run(
+        [os.environ["BRANCHLINE"], *arguments], check=True, text=True, stdout=subprocess.PIPE
+    ).stdout.strip()
 
 
 def run_sql(uri: str, statements: str) -> object:
@@ -88,7 +90,9 @@ def measure_masking(stock_uri: str, round_count: int) -> None:
     for _ in range(round_count):
         stock_seconds = measure_seconds(lambda: run_for_each_table(stock_uri, STOCK_REWRITE))
         seconds = measure_seconds(refresh_template)
-        print(f"masking: stock {stock_seconds:.1f} s, refresh {seconds:.1f} s, speed ratio {stock_seconds / seconds:.2f}")
+        print(
+            f"masking: stock {stock_seconds:.1f} s, refresh {seconds:.1f} s, speed ratio {stock_seconds / seconds:.2f}"
+        )
 
 
 def measure_production(uri: str, row_count: int, round_count: int) -> None:
@@ -145,7 +149,9 @@ def measure_test_branches(branch_count: int, concurrency: int) -> None:
         results = list(pool.map(run_test_branch, range(branch_count)))
     logical_bytes = json.loads(run_branchline("--json", "database", "show", "shop"))["logical_bytes"]
     print(f"{branch_count} branches of {logical_bytes / 2**30:.0f} GB passed their tests, {concurrency} at a time")
-    for label, samples in zip(["create to first row", "reset", "reset to first row"], zip(*results, strict=True), strict=True):
+    for label, samples in zip(
+        ["create to first row", "reset", "reset to first row"], zip(*results, strict=True), strict=True
+    ):
         median, tail = (1000 * sorted(samples)[int(fraction * branch_count)] for fraction in (0.5, 0.99))
         print(f"{label}: p50 {median:.0f} ms, p99 {tail:.0f} ms")
 

@@ -7,7 +7,7 @@ source "$(dirname "$0")/common.sh"
 source "$(dirname "$0")/stock.sh"
 script=$(realpath "$(dirname "$0")/templates.py")
 
-start_networked_cluster
+start_networked_cluster --object-latency s3
 "$BRANCHLINE" database create shop --cache-size 1GB &>/dev/null
 run_sql shop SELECT
 start_stock_server shop 256

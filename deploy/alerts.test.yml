@@ -22,6 +22,7 @@ tests:
       - { series: branchline_endpoint_archiving_paused, values: 0x9 1x90 }
       - { series: branchline_missing_replicas, values: 0x9 1x90 }
       - { series: branchline_replica_wait_microseconds, values: 500x9 500000x90 }
+      - { series: branchline_stale_templates, values: 0x9 1x90 }
       - { series: branchline_missing_standbys, values: 0x9 1x90 }
       - { series: branchline_endpoint_behind_seconds, values: 0x9 60+60x90 }
       - { series: branchline_mismatched_servers, values: 0x9 1x90 }
@@ -53,6 +54,7 @@ tests:
           - { labels: '{alertname="ScheduledJobsPaused"}', value: 1 }
           - { labels: '{alertname="SlowRestoreExpected"}', value: 1 }
           - { labels: '{alertname="StandbyNotReady"}', value: 1 }
+          - { labels: '{alertname="TemplateStale"}', value: 1 }
           - { labels: '{alertname="UnknownRecords"}', value: 1 }
           - { labels: '{alertname="WritesThrottled"}', value: 1 }
   - interval: 1m

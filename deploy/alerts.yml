@@ -70,6 +70,10 @@ groups:
         expr: min by (database) (branchline_expected_time_to_full_speed_seconds) > 60
         for: 30m
         labels: { severity: ticket }
+      - alert: TemplateStale
+        expr: min by (database) (branchline_stale_templates) > 0
+        for: 5m
+        labels: { severity: ticket }
       - alert: StandbyNotReady
         expr: min by (database) (branchline_missing_standbys) > 0
         for: 30m
