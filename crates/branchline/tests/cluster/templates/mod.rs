@@ -29,9 +29,9 @@ fn write_file(cluster: &TestCluster, name: &str, contents: &str) -> String {
 async fn write_rules(cluster: &TestCluster, database: &str) -> String {
     let printed_rules = cluster.run_command(&["template", "rules", database]).await;
     assert_eq!(printed_rules.exit_code, Some(0), "{}", printed_rules.stderr);
-    let edit_line = |line: &str| match line.split('_').next() {
+    let edit_line = |line: &str| match line.split(['_', ' ']).next() {
         Some("secret") => line.replace("keep", "hash"),
-        Some("erased") => line.replace("keep", "null"),
+        Some("erased" | "data") => line.replace("keep", "null"),
         Some("replaced") => line.replace("\"keep\"", "{ expression = \"'row ' || id\" }"),
         _ => line.to_owned(),
     };
