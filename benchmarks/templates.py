@@ -103,7 +103,7 @@ def measure_production(uri: str, row_count: int, round_count: int) -> None:
 
     Path("order.sql").write_text(
         f"\\set id random_zipfian(1, {row_count}, 1.1)\n"
-        "INSERT INTO orders (customer_id, total) SELECT id, length(name) FROM customers WHERE id = :id"
+        "INSERT INTO orders (customer_id, total) SELECT id, length(name) FROM customers WHERE id = :id;\n"
     )
     traffic = subprocess.Popen(["pgbench", "-n", "-Mprepared", "-c16", "-j2", "-T86400", "-forder.sql", uri])
     try:
