@@ -229,3 +229,30 @@ def check_storage_limit_stops_and_resumes_token(context):
     assert_refused(cluster, "its limit is", *token, "branch", "undelete", "shop/large", "--as", "earlier")
     [usage] = cluster.require_command("usage", "--by", "token")
     assert_true(usage["deleted_bytes"] > 4 << 20 and usage["branch_count"] == 3, f"usage={usage}")
+
+
+@define_case(timeout_seconds=150)
+def check_reset_and_diff_follow_template_and_reveal_no_other_branch(context):
+    """A token with a template resets its branch after a refresh, and compares it with branches that it cannot fork."""
+    cluster, main_uri, other_token = start_shop(context)
+    rules_path = cluster.directory / "rules.toml"
+    rules_path.write_text('[postgres."public.orders"]\nid = { expression = "-id" }\n')
+    run_query(main_uri, "INSERT INTO orders VALUES (1)")
+    cluster.require_command("template", "create", "shop/masked", "--rules", rules_path)
+    token = create_token(cluster, "limited", "branches", "--from", "shop/masked")
+    uri = create_token_branch(cluster, token, "shop/a")
+    cluster.require_command(*other_token, "branch", "create", "shop/other", "--from", "masked")
+    run_query(main_uri, "INSERT INTO orders VALUES (2); CREATE SCHEMA added")
+    cluster.require_command("template", "refresh", "shop/masked")
+    assert_equal("rows after the refresh", read_ids(uri), {-1})
+    diff = cluster.require_command(*token, "branch", "diff", "shop/a")
+    assert_equal("diff", (diff["base"], [change["name"] for change in diff["changes"]]), ("masked", ["added"]))
+    for name in ("shop", "shop/main", "shop/other"):
+        for arguments in (("diff", "shop/a", name), ("diff", name), ("create", "shop/a", "--replace", "--from", name)):
+            assert_refused(cluster, "only template masked", *token, "branch", *arguments)
+    cluster.require_command(*token, "branch", "reset", "shop/a")
+    assert_equal("rows after the reset", read_ids(uri), {-1, -2})
+    names = {row["name"] for row in cluster.require_command("usage", "--by", "branch")}
+    assert_equal("names in usage", names, {"shop/main", "shop/masked", "shop/a", "shop/other"})
+    cluster.require_command("template", "delete", "shop/masked")
+    assert_refused(cluster, "deleted parent", "branch", "reset", "shop/a")
