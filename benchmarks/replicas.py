@@ -150,6 +150,8 @@ class Branchline(System):
         require_condition(wait_until(self.has_caught_up, 60), "the replicas still lag after 60 s")
         flags = (f"--readers={READERS_PER_REPLICA * REPLICA_COUNT}", f"--read-rate={int(self.read_rate * 0.6)}")
         run = self.run_orders(*flags, "--check-freshness", "--read-uri", uri, "--event", command)
+        if run["first_failure"]:
+            print(f"first failure through {name}: {run['first_failure']}")
         yield f"worst second of reads before {name}, %", 100 * run["control"]["reads"]["worst_second_ratio"]
         yield f"worst second of reads through {name}, %", 100 * run["event"]["reads"]["worst_second_ratio"]
         yield f"errors through {name}", run["counters"]["error_count"] + run["counters"]["disconnect_count"]

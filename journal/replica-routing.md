@@ -35,3 +35,40 @@ sessions would fork on a host whose replay already lacks CPU.
 A refusal and a loss take one path: drop the backend, rewind the client's buffer, and restore the last reported state elsewhere. Keeping a refusing
 backend would save a login, but needs proof that it has refused every pipelined batch. Repeating a lost request anywhere was the first plan. A query that
 crashes its server would then crash every replica and finally production, so it is repeated once, and only on a replica.
+
+## Returning sessions
+
+In one benchmark run, reads at 60% load collapsed to nothing without any fault. The single probe protected a replica only until it succeeded: then every
+waiting session went to the first replica that had caught up, and their logins made it lag again. Now at most two refused sessions log in to a replica at a time.
+
+Four replicas had 96 readers with 1,000 offered reads a second, beside 500 write TPS, and their replay paused for 1 s. All shared three busy cores, and refused after 200 ms.
+
+|In the order of the runs|Reads a second from the pause until 5 s after it|p99 with queueing|
+|---|---|---|
+|All return at once|475, 741, 437|5.4-8.5 s|
+|Two at a time|1,000, 1,020, 945|3.1-4.1 s|
+|All return at once|880, 413, 234|5.6-7.6 s|
+
+No run had a client error or a stale read.
+
+## Checks
+
+`pg_is_in_recovery()` is true on every read-only endpoint, so the first tests could not tell a replica from the fallback. They now look for `standby.signal`.
+
+No switch turns the wait off. To see the history checker fail, make `admit_input` in `shim/src/replica/admission.rs` return at once, and build.
+
+|`--replicas 2 --seed 1`, with TLS|Reads that a replica answered|Stale|
+|---|---|---|
+|Without the wait: `swap-server,pause-all-replay`|1,580|252, and 216 through `reads`|
+|With it: those, and `pause-agent,kill-replica,pause-replica-agent`|1,842|0|
+
+Both runs shared three cores of an overloaded machine. The first also had no commit for 120 s after a failover to a replica with paused replay. The promotion
+timed out as designed, a new server ran after 44 s, and logins then kept timing out, as did probes between healthy nodes. The load is the likely cause, but that is not proven.
+
+## Next steps
+
+- Run `benchmarks/replicas.py` with a release build on a quiet machine, and the checker with `--replicas 2 --namespaces` and every fault. Neither has been done.
+- One of five kills of a replica's agent gave two client errors, whose text was not kept. The benchmark now prints it.
+- Keep a refusing backend, so that lag costs no login. Open a session's next backend before a voluntary move, as a swap does.
+- Let a replica's host keep the local versions, so that fast restores need no separate standby.
+- Continue a `READ COMMITTED` transaction on another server after its replica's loss.

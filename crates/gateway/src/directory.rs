@@ -242,6 +242,7 @@ impl Directory {
         route.update_member(|member| {
             (member.location, member.arrival_time) = (Some(location), Some(Instant::now()));
             (member.avoids_primary, member.timeout_count) = (false, 0);
+            member.was_refused &= !target.is_replica;
         });
     }
 
@@ -251,7 +252,7 @@ impl Directory {
         }
         route.update_member(|member| {
             member.location.take_if(|location| *location == Server::Replica(target.server.clone()));
-            (member.assignment, member.has_new_need) = (None, true);
+            (member.assignment, member.has_new_need, member.was_refused) = (None, true, true);
         });
     }
 

@@ -11,6 +11,8 @@ use tokio::time::Instant;
 
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(25);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(1);
+/// For each replica. All refused sessions at once would make the first replica that catches up lag again.
+const MAX_RETURNING_COUNT: usize = 2;
 /// A session keeps its backend on the primary for this long while others wait, which bounds the rate of logins there.
 const FALLBACK_TIME_SLICE: Duration = Duration::from_millis(250);
 
@@ -34,6 +36,8 @@ pub struct Member {
     pub waiting_since: Option<Instant>,
     /// The waiting request may have crashed a replica.
     pub avoids_primary: bool,
+    /// A replica has refused or failed the session, and none has accepted it since.
+    pub was_refused: bool,
     /// Attempts that have timed out since the session last got a backend.
     pub timeout_count: u32,
     /// The session has begun to wait, or lost its assignment, since it last asked for one.
@@ -99,21 +103,28 @@ impl AssignmentPass<'_> {
 
     pub fn assign_members(&mut self, members: &mut [&mut Member]) {
         let mut loads = vec![0; self.replicas.len()];
+        let mut returning_counts = loads.clone();
         for member in members.iter_mut() {
             self.validate_assignment(member);
-            self.find_index(member.assignment.as_ref()).inspect(|index| loads[*index] += 1);
+            if let Some(index) = self.find_index(member.assignment.as_ref()) {
+                loads[index] += 1;
+                returning_counts[index] += usize::from(member.was_refused && member.location.is_none());
+            }
         }
         members
             .sort_by_key(|member| (member.assignment.is_some(), member.waiting_since.is_none(), member.waiting_since));
         for member in members.iter_mut() {
-            self.assign_replica(member, &mut loads);
+            self.assign_replica(member, &mut loads, &mut returning_counts);
         }
         self.assign_primary(members);
     }
 
-    fn assign_replica(&mut self, member: &mut Member, loads: &mut [usize]) {
+    fn assign_replica(&mut self, member: &mut Member, loads: &mut [usize], returning_counts: &mut [usize]) {
         let available_indexes = (0..loads.len()).filter(|index| self.replicas[*index].is_available(self.now));
         let Some(index) = available_indexes.min_by_key(|index| loads[*index]) else { return };
+        if member.was_refused && returning_counts[index] >= MAX_RETURNING_COUNT {
+            return;
+        }
         if member.assignment.is_some() {
             let current_index = self.find_index(member.assignment.as_ref());
             let is_balanced = current_index.is_some_and(|current_index| loads[current_index] <= loads[index] + 1);
@@ -124,6 +135,7 @@ impl AssignmentPass<'_> {
             current_index.inspect(|current_index| loads[*current_index] -= 1);
         }
         loads[index] += 1;
+        returning_counts[index] += usize::from(member.was_refused);
         let replica = &mut self.replicas[index];
         if let Some(suspension) = &mut replica.suspension {
             let delay = MAX_RETRY_DELAY.min(suspension.delay * 2);

@@ -53,7 +53,8 @@ impl Simulation {
             }
             if let Some(Server::Replica(server)) = &member.assignment {
                 let replica = self.replicas.iter_mut().find(|replica| replica.server == *server).unwrap();
-                if self.refusing_replicas.contains(server) {
+                member.was_refused = self.refusing_replicas.contains(server);
+                if member.was_refused {
                     replica.record_failure(now);
                     member.assignment = None;
                 } else {
