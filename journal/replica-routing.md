@@ -36,6 +36,9 @@ A refusal and a loss take one path: drop the backend, rewind the client's buffer
 backend would save a login, but needs proof that it has refused every pipelined batch. Repeating a lost request anywhere was the first plan. A query that
 crashes its server would then crash every replica and finally production, so it is repeated once, and only on a replica.
 
+A lost host still gave a rare client error. An exiting backend flushes its buffered `BindComplete` with its last message, and the gateway forwarded that, so it could
+not repeat the request. It now discards such responses. The case `lost_and_lagging_replicas_cost_no_answer` forces this.
+
 ## Returning sessions
 
 In one benchmark run, reads at 60% load collapsed to nothing without any fault. The single probe protected a replica only until it succeeded: then every
@@ -68,7 +71,6 @@ timed out as designed, a new server ran after 44 s, and logins then kept timing 
 ## Next steps
 
 - Run `benchmarks/replicas.py` with a release build on a quiet machine, and the checker with `--replicas 2 --namespaces` and every fault. Neither has been done.
-- One of five kills of a replica's agent gave two client errors, whose text was not kept. The benchmark now prints it.
 - Keep a refusing backend, so that lag costs no login. Open a session's next backend before a voluntary move, as a swap does.
 - Let a replica's host keep the local versions, so that fast restores need no separate standby.
 - Continue a `READ COMMITTED` transaction on another server after its replica's loss.

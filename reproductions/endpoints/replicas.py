@@ -202,6 +202,16 @@ def check_lost_and_lagging_replicas_cost_no_answer(context):
     assert_true(sorted(backend_counts)[len(backend_counts) // 2] <= 8, f"backend_counts={backend_counts}")
     traffic.assert_spread("after replay has resumed", 2)
 
+    # An immediate shutdown flushes the responses that precede the rows.
+    connection = context.open_connection(uri)
+    backend = psutil.Process(run_statement(connection, "SELECT pg_backend_pid()")[0][0])
+    request = start_thread(connection.execute, "SELECT pg_sleep(60) WHERE pg_backend_pid() = %s", [backend.pid])
+    assert_true(wait_until(lambda: "SELECT" in get_process_title(backend), 30), "the request did not start")
+    send_signal([backend.parent()], signal.SIGQUIT)
+    assert_equal("rows of a repeated request", request.result(60).fetchall(), [])
+    connection.close()
+    traffic.assert_spread("after a replica's shutdown", 2)
+
     kill_processes(cluster.list_server_processes(list_replicas(cluster)[0]))
     traffic.assert_spread("after a replica's crash", 2)
     with pause_processes(cluster.list_processes(list_replicas(cluster)[0]["node"])):

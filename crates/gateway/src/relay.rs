@@ -370,7 +370,9 @@ impl Relay {
                 response::ERROR | response::NOTICE if message.is_whole() => {
                     if let Some(exit) = self.classify_error(backend, message.tag, message.body) {
                         // Responses to the refused batch that are still buffered must not reach the client.
-                        if matches!(exit, RelayExit::StaleRoute) {
+                        if matches!(exit, RelayExit::StaleRoute)
+                            || self.is_unanswered_by_exiting_replica(backend, &exit)
+                        {
                             backend.peer.rewind_to(backend.ready_position);
                         } else if matches!(exit, RelayExit::ReplacedError(_)) {
                             self.tracker.record_response(message);

@@ -231,11 +231,6 @@ impl RequestTracker {
         self.is_between_batches() && !self.is_in_transaction && !self.has_executed
     }
 
-    /// Like `can_resend_pending`, but there must be a request, and the last batch may be open.
-    pub fn has_only_unexecuted_requests(&self) -> bool {
-        self.has_pending_requests() && !self.is_in_transaction && !self.has_executed
-    }
-
     /// Forgets the pending requests, which the caller will send again, and returns the number of their batches.
     pub fn discard_pending(&mut self) -> usize {
         if self.has_replaced_unnamed {

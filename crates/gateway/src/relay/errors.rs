@@ -32,11 +32,20 @@ impl Relay {
 
     /// Tells whether another server can run the pending requests of a replica, because the client has no part of an answer.
     pub fn can_repeat_reads(&self, backend: &Backend) -> bool {
-        self.tracker.has_only_unexecuted_requests()
+        self.tracker.has_pending_requests()
+            && !self.tracker.is_in_transaction()
             && self.exit.is_none()
             && !self.is_sending_unnamed_restoration()
             && backend.peer.get_forwarded_position() == backend.ready_position
             && self.client.get_retained_bytes(self.tracker.get_answered_position()).is_some()
+    }
+
+    /// A backend's last error also flushes its partial answer, which would keep another server from answering.
+    pub(super) fn is_unanswered_by_exiting_replica(&self, backend: &Backend, exit: &RelayExit) -> bool {
+        matches!(exit, RelayExit::BackendClosed(_))
+            && backend.target.is_replica
+            && self.tracker.has_pending_requests()
+            && backend.peer.get_forwarded_position() <= backend.ready_position
     }
 
     /// Returns `None` for an error or a notice that is only forwarded.
