@@ -45,6 +45,9 @@ const ARCHIVE_POLICY: LagPolicy = LagPolicy {
     stalled_bytes_per_second: 96 << 20,
     rate_window: Duration::from_secs(5),
 };
+/// A restart or a file copy during an outage of the object store stops a shard until its end. A slower writer would not help it.
+const OUTAGE_INGEST_POLICY: LagPolicy =
+    LagPolicy { stalled_bytes_per_second: ARCHIVE_POLICY.stalled_bytes_per_second, ..INGEST_POLICY };
 /// At any lag, a writer may use this fraction of a consumer's rate. The rest reduces the lag.
 const MIN_RATE_FRACTION: f64 = 0.5;
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
@@ -142,8 +145,10 @@ pub async fn regulate_writer(
         histories.retain(|id, _| shards.iter().any(|(_, shard)| shard.shard == *id));
         min_ingested_lsn = shards.iter().map(|(_, shard)| shard.ingested_lsn).min().unwrap_or(min_ingested_lsn);
         let limits = shards.iter().filter_map(|(node, shard)| {
+            // A shard that waits for a flush has a full spool, and the journals fill at a similar rate.
+            let is_outage = shard.is_object_store_unreachable && !shard.is_waiting_for_flush;
             let limit = histories.entry(shard.shard).or_default().compute_limit(
-                &INGEST_POLICY,
+                if is_outage { &OUTAGE_INGEST_POLICY } else { &INGEST_POLICY },
                 time,
                 shard.ingested_lsn,
                 committed_lsn,

@@ -63,9 +63,13 @@ impl NodeHealth {
         self.is_bucket_unverified.store(!is_verified, Ordering::Relaxed);
     }
 
-    /// Returns false while the controllers have not confirmed that this node reaches their bucket.
+    /// Returns false unless this node's bucket is known to have the cluster's token.
     pub fn is_bucket_verified(&self) -> bool {
         !self.is_bucket_unverified.load(Ordering::Relaxed)
+    }
+
+    pub fn is_object_store_unreachable(&self) -> bool {
+        self.links.lock().is_object_store_unreachable
     }
 
     /// Probes only what no real request has shown within the same interval. Only a probe ends a fault. It never returns.

@@ -95,6 +95,7 @@ async fn get_ingest_status(attachments: Arc<Attachments>, id: BranchId) -> Resul
             ingested_lsn: branch.store.get_last_lsn(),
             durable_lsn: branch.store.get_durable_lsn(),
             is_waiting_for_flush: branch.is_waiting_for_flush.load(Ordering::Relaxed),
+            is_object_store_unreachable: shard.node.context.health.is_object_store_unreachable(),
             error: shard.ingest.get_failure(id),
         })
     }))

@@ -73,6 +73,9 @@ pub struct IngestStatus {
     pub durable_lsn: Lsn,
     /// Ingest is paused until earlier changes reach the object store.
     pub is_waiting_for_flush: bool,
+    /// The node's last probe of the object store has failed.
+    #[serde(default)]
+    pub is_object_store_unreachable: bool,
     /// Why ingest has stopped, if it has.
     pub error: Option<Error>,
 }
