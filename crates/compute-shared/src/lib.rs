@@ -92,6 +92,8 @@ pub const REVERSAL_MARKER_PREFIX: &str = "branchline.revert.v1";
 pub const UNLOGGED_WRITES_MAGIC: &[u8] = b"BLNOWAL\x01";
 /// The OID of the role as which a superuser's `COPY` runs, or zero. Setting it also makes functions run as their owners.
 pub const COPY_ROLE_SETTING: &str = "branchline.copy_role";
+/// A table's OID and block numbers, separated by spaces. Setting it in an agent's session prefetches those pages.
+pub const PREFETCH_SETTING: &str = "branchline.prefetch_blocks";
 /// The environment variable that tells the shim its inherited descriptors, separated by commas.
 pub const DESCRIPTORS_VARIABLE: &str = "BRANCHLINE_DESCRIPTORS";
 /// Returns once the log has committed all WAL in a primary's buffers. It requires a superuser.

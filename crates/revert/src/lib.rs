@@ -26,6 +26,7 @@ mod table_restore;
 mod task;
 mod values;
 mod wal;
+mod wal_events;
 
 pub use diff::run_diff;
 pub use reversal::run_reversal;

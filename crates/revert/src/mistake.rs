@@ -4,7 +4,7 @@ use std::cell::RefCell;
 use std::collections::BTreeSet;
 
 use branchline_jobs::{JobContext, Snapshot};
-use branchline_postgres_format::{GLOBAL_TABLESPACE, Oid, Record};
+use branchline_postgres_format::{GLOBAL_TABLESPACE, Oid};
 use branchline_types::{Error, Lsn, RelationId, Result};
 use foldhash::{HashMap, HashSet};
 use futures::TryStreamExt;
@@ -13,10 +13,11 @@ use crate::catalog::{self, Table, Tables};
 use crate::chains::{Chain, ChainIndex, ChainTracker, FileRole, Location, StateIndex};
 use crate::collections::{FILE_DIRECTORY, LargeVec, collect_items};
 use crate::session::{Row, Session, SqlResult};
-use crate::wal::{Commit, Files, WalReader, find_commits};
+use crate::wal::{Commit, Files, find_commits};
+use crate::wal_events::WalReader;
 use crate::{RowReport, RowStatus, TransactionSet};
 
-const PROGRESS_INTERVAL_BYTES: u64 = 16 << 20;
+const MIN_REPORTED_MEGABYTES: u64 = 16;
 /// `pg_statistic` and `pg_statistic_ext_data`. No result depends on them.
 const STATISTICS_CATALOGS: [Oid; 2] = [2619, 3429];
 
@@ -198,14 +199,13 @@ impl<'a> Mistake<'a> {
     }
 
     pub async fn follow_chains(&self, end_lsn: Lsn) -> Result<()> {
-        let visit_record = |record: &Record| {
-            if record.start_lsn.0 / PROGRESS_INTERVAL_BYTES != record.end_lsn.0 / PROGRESS_INTERVAL_BYTES {
-                let remaining_megabytes = end_lsn.0.saturating_sub(record.end_lsn.0) >> 20;
+        let report_progress = |lsn: Lsn| {
+            if let remaining_megabytes @ MIN_REPORTED_MEGABYTES.. = end_lsn.0.saturating_sub(lsn.0) >> 20 {
                 self.context.report_progress(format!("reading the WAL, {remaining_megabytes} MB left"));
             }
-            self.tracker.borrow_mut().add_record(record)
         };
-        self.reader.lock().await.read_records(end_lsn, visit_record).await
+        let add_event = |xid, event| self.tracker.borrow_mut().add_event(xid, event);
+        self.reader.lock().await.read_events(end_lsn, add_event, report_progress).await
     }
 
     pub fn get_state_lsn(&self, state: StateIndex) -> Lsn {

@@ -60,7 +60,7 @@ pub async fn revert_each_row(
         mistake.follow_chains(head_lsn).await?;
     }
 
-    let mut rows = mistake.list_changed_rows();
+    let (mut rows, mut own_xids) = (mistake.list_changed_rows(), list_own_xids(&mistake));
     rows.retain(|&index| match mistake.get_chain(index).state {
         ChainState::Reverted { is_own_job, is_merged } => is_own_job && is_merged,
         _ => true,
@@ -85,7 +85,7 @@ pub async fn revert_each_row(
         let sessions = try_join_all((0..writer_count).map(open_session)).await?;
         let outcome = build_reverter(Target::Rehearsal).revert_rows(&sessions, &rows).await?;
         // Once batches have committed, no refusal can promise that nothing has changed.
-        if !options.apply || outcome.has_conflicts() && !options.skip_conflicts && list_own_xids(&mistake).is_empty() {
+        if !options.apply || outcome.has_conflicts() && !options.skip_conflicts && own_xids.is_empty() {
             return write_report(&mistake, &values, &outcome, false);
         }
     }
@@ -93,16 +93,16 @@ pub async fn revert_each_row(
         return write_report(&mistake, &values, &Outcome::default(), false);
     }
     let reverter = build_reverter(Target::Live);
-    let outcome = reverter.revert_rows(&live_sessions, &rows).await.map_err(|error| {
-        let has_changed = reverter.has_committed() || !list_own_xids(&mistake).is_empty();
-        if has_changed { error.report_change("reverted some batches") } else { error }
-    })?;
-    mistake.follow_chains(live_sessions[0].flush_wal().await?).await?;
-    let is_applied = options.skip_conflicts || !outcome.has_conflicts() || !list_own_xids(&mistake).is_empty();
-    write_report(&mistake, &values, &outcome, is_applied)
+    let outcome = reverter.revert_rows(&live_sessions, &rows).await;
+    own_xids.extend(reverter.take_committed_xids());
+    let outcome = outcome
+        .map_err(|error| if own_xids.is_empty() { error } else { error.report_change("reverted some batches") })?;
+    let is_applied = options.skip_conflicts || !outcome.has_conflicts() || !own_xids.is_empty();
+    let xid = own_xids.first().copied().filter(|_| own_xids.len() == 1);
+    Ok(RevertReport { xid, ..write_report(&mistake, &values, &outcome, is_applied)? })
 }
 
-/// Returns the job's commits, including those of its earlier attempts.
+/// Returns the commits of the job's earlier attempts.
 fn list_own_xids(mistake: &Mistake) -> BTreeSet<u64> {
     let tracker = mistake.tracker.borrow();
     let own_chains =
@@ -147,7 +147,5 @@ fn write_report(mistake: &Mistake, values: &RowValues, outcome: &Outcome, applie
         row.later_state = Some(LaterState { live, later_xid: (later_xid != 0).then_some(later_xid), reason });
         mistake.context.write_output(&row)?;
     }
-    let xids = list_own_xids(mistake);
-    let xid = xids.first().copied().filter(|_| xids.len() == 1);
-    Ok(RevertReport { applied, tables: tables.into_values().collect(), xid, warnings: Vec::new() })
+    Ok(RevertReport { applied, tables: tables.into_values().collect(), xid: None, warnings: Vec::new() })
 }

@@ -2,10 +2,12 @@
 
 use std::cell::RefCell;
 
+use branchline_compute_shared::PREFETCH_SETTING;
 use branchline_jobs::Snapshot;
 use branchline_postgres_format::Oid;
 use branchline_types::{Error, Lsn, Result};
 use foldhash::HashSet;
+use itertools::Itertools;
 use serde::de::DeserializeOwned;
 use tokio_postgres::Client;
 use tokio_postgres::types::{ToSql, Type};
@@ -13,10 +15,14 @@ use tokio_postgres::types::{ToSql, Type};
 /// A row's values, in the order of its table's `columns`.
 pub type Row = Vec<Option<String>>;
 
+pub fn copy_row(values: &[Option<&str>]) -> Row {
+    values.iter().map(|value| value.map(str::to_owned)).collect()
+}
+
 const SETTINGS: &str = "SET search_path = pg_catalog, pg_temp; SET client_encoding = UTF8; SET datestyle = ISO, MDY; \
     SET intervalstyle = postgres; SET timezone = UTC; SET extra_float_digits = 3; SET lc_monetary = 'C'; \
     SET xmloption = content; SET array_nulls = on; SET bytea_output = hex; SET standard_conforming_strings = on; \
-    SET row_security = off; SET session_replication_role = replica; SET work_mem = '64MB'; \
+    SET row_security = off; SET session_replication_role = replica; SET work_mem = '64MB'; SET jit = off; \
     SET enable_seqscan = on; SET enable_hashjoin = on; SET enable_mergejoin = on; SET enable_nestloop = on; \
     SET enable_tidscan = on; SET application_name = 'branchline revert'; SET client_connection_check_interval = '1s'";
 /// An advisory lock, so that only one of a snapshot's sessions rolls back each prepared transaction.
@@ -112,6 +118,12 @@ impl Session {
         self.execute_statements(SETTINGS).await
     }
 
+    /// Requests pages of `table` without waiting for them.
+    pub async fn prefetch_blocks(&self, table: Oid, blocks: impl Iterator<Item = u32>) -> SqlResult<()> {
+        let blocks = blocks.sorted_unstable().dedup().join(" ");
+        self.execute_statements(&format!("SET {PREFETCH_SETTING} = '{table} {blocks}'; RESET {PREFETCH_SETTING}")).await
+    }
+
     /// Each row of `query` is one JSON text.
     pub async fn query_json<T: DeserializeOwned>(
         &self,
@@ -177,7 +189,8 @@ impl<'a> InputRows<'a> {
             names += &format!("c{column}, ");
             values.extend((0..row_count).map(|row| get_value(row, column)));
         }
-        Self { source: format!("ROWS FROM ({functions}generate_series(1, {row_count})) d ({names}position)"), values }
+        // `ROWS FROM` would first store each function's result.
+        Self { source: format!("(SELECT {functions}generate_series(1, {row_count})) d ({names}position)"), values }
     }
 }
 

@@ -5,14 +5,15 @@ use std::collections::BTreeMap;
 
 use branchline_types::{Error, Result};
 use futures::{StreamExt, TryStreamExt, stream};
-use tokio_postgres::types::Type;
+use itertools::Itertools;
+use tokio_postgres::{SimpleQueryMessage, SimpleQueryRow};
 
 use crate::catalog::{Table, load_tables};
 use crate::chains::{ChainIndex, StateIndex, Version};
 use crate::collections::{LargeVec, collect_items};
 use crate::heap_records::Tid;
 use crate::mistake::Mistake;
-use crate::session::{Row, Session, SqlResult, TID_PLAN, format_output};
+use crate::session::{Row, Session, SqlResult, TID_PLAN, copy_row};
 use crate::spool::{Spool, SpoolEntry};
 
 const MAX_CONCURRENT_SNAPSHOTS: usize = 4;
@@ -22,29 +23,48 @@ pub fn format_tid((block, offset): Tid) -> String {
     format!("({block},{offset})")
 }
 
+/// Splits `items` into parts whose pages one call of [`Session::prefetch_blocks`] can request.
+pub fn split_by_blocks<T>(items: &mut [T], get_block: impl Fn(&T) -> u32) -> impl Iterator<Item = &mut [T]> {
+    const MAX_PART_BLOCKS: usize = 512;
+    let mut block_count = 0usize;
+    items.chunk_by_mut(move |left, right| {
+        let is_same_block = get_block(left) == get_block(right);
+        block_count += usize::from(!is_same_block);
+        is_same_block || !block_count.is_multiple_of(MAX_PART_BLOCKS)
+    })
+}
+
+fn parse_version(row: &SimpleQueryRow) -> Option<(Tid, u32)> {
+    let (block, offset) = row.get(0)?.trim_matches(['(', ')']).split_once(',')?;
+    Some(((block.parse().ok()?, offset.parse().ok()?), row.get(1)?.parse().ok()?))
+}
+
 /// Calls `visit` with the index in `tids`, the `xmin` and the values of each visible version.
 pub async fn read_versions(
     session: &Session,
     table: &Table,
     tids: impl Iterator<Item = Tid>,
-    mut visit: impl FnMut(usize, u32, Row) -> Result<()>,
+    mut visit: impl FnMut(usize, u32, &[Option<&str>]) -> Result<()>,
 ) -> SqlResult<()> {
-    let outputs: String = table
-        .columns
-        .iter()
-        .map(|column| format!(", {}", format_output(&format!("t.{}", column.quoted_name))))
-        .collect();
-    let query = format!(
-        "SELECT d.position, t.xmin::text::oid{outputs} FROM unnest($1::tid[]) WITH ORDINALITY d (tid, position) \
-        JOIN ONLY {} t ON t.ctid = d.tid",
-        table.name
-    );
-    let tids: Vec<_> = tids.map(format_tid).collect();
+    let columns: String = table.columns.iter().flat_map(|column| [", ", &column.quoted_name]).collect();
+    let mut tids: Vec<_> = tids.zip(0..).collect();
+    tids.sort_unstable();
     session.execute_statements(TID_PLAN).await?;
-    let mut rows = std::pin::pin!(session.client.query_typed_raw(&query, [(&tids, Type::TEXT_ARRAY)]).await?);
-    while let Some(row) = rows.try_next().await? {
-        let values = (2..row.len()).map(|index| row.try_get(index)).collect::<Result<_, _>>()?;
-        visit(row.get::<_, i64>(0) as usize - 1, row.get(1), values)?;
+    for part in split_by_blocks(&mut tids, |((block, _), _)| *block) {
+        session.prefetch_blocks(table.oid, part.iter().map(|((block, _), _)| *block)).await?;
+        let tid_list =
+            part.iter().format_with(",", |((block, offset), _), write| write(&format_args!("\"({block},{offset})\"")));
+        let query = format!("SELECT ctid, xmin{columns} FROM ONLY {} WHERE ctid = ANY ('{{{tid_list}}}')", table.name);
+        let mut messages = std::pin::pin!(session.client.simple_query_raw(&query).await?);
+        while let Some(message) = messages.try_next().await? {
+            let SimpleQueryMessage::Row(row) = message else { continue };
+            let (tid, xmin) = parse_version(&row).ok_or_else(|| Error::internal("a row has no ctid or xmin"))?;
+            let values: Vec<_> = (2..row.len()).map(|index| row.try_get(index)).try_collect()?;
+            let first_index = part.partition_point(|(other_tid, _)| *other_tid < tid);
+            for &(_, index) in part[first_index..].iter().take_while(|(other_tid, _)| *other_tid == tid) {
+                visit(index, xmin, &values)?;
+            }
+        }
     }
     session.restore_settings().await
 }
@@ -77,7 +97,7 @@ pub struct RowValues {
 impl RowValues {
     pub async fn load(mistake: &Mistake<'_>, rows: &[ChainIndex], session_count: usize) -> Result<Self> {
         let entries = RefCell::new(collect_items(mistake.tracker.borrow().chains.iter().map(|_| Default::default())));
-        let values = Self { spool: Spool::create_in(&mistake.context.host.directory)?, entries };
+        let values = Self { spool: Spool::default(), entries };
         let mut reads = collect_items([]);
         for &index in rows {
             let chain = mistake.get_chain(index);
@@ -130,7 +150,7 @@ impl RowValues {
                 let table = mistake.tables[&oid].require_same_layout(&tables)?;
                 for reads in group.chunks(ROWS_PER_READ) {
                     mistake.context.report_progress(format!("reading rows, {} versions left", remaining_count.get()));
-                    let store_row = |index: usize, _, row| {
+                    let store_row = |index: usize, _, row: &[Option<&str>]| {
                         let VersionRead { chain, is_after, .. } = reads[index];
                         self.entries.borrow_mut()[chain as usize][usize::from(is_after)] =
                             self.spool.append_value(&row)?;
@@ -149,9 +169,16 @@ impl RowValues {
 
     /// Returns the row before and after the mistake.
     pub fn read_row(&self, index: ChainIndex) -> Result<[Option<Row>; 2]> {
-        let read_entry = |entry: SpoolEntry| (entry.byte_count > 0).then(|| self.spool.read_value(entry)).transpose();
+        self.map_row(index, copy_row)
+    }
+
+    /// Like `read_row`, but maps each version without copying its values.
+    pub fn map_row<T>(&self, index: ChainIndex, map: impl Fn(&[Option<&str>]) -> T) -> Result<[Option<T>; 2]> {
+        let decode = |bytes: &[u8]| Ok(map(&postcard::from_bytes::<Vec<_>>(bytes)?));
+        let map_entry =
+            |entry: SpoolEntry| (entry.byte_count > 0).then(|| self.spool.decode_entry(entry, decode)).transpose();
         let [before, after] = self.entries.borrow()[index as usize];
-        Ok([read_entry(before)?, read_entry(after)?])
+        Ok([map_entry(before)?, map_entry(after)?])
     }
 
     /// Splits `rows` into parts that fit in memory and in one statement.

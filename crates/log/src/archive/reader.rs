@@ -1,6 +1,7 @@
 //! Searches, reads and deletes archived WAL.
 
 use std::collections::VecDeque;
+use std::ops::Range;
 use std::sync::Arc;
 
 use branchline_metadata::Metadata;
@@ -46,6 +47,14 @@ impl FrameCache {
             byte_count -= frames.pop_front().map_or(0, |(_, contents)| contents.len());
         }
     }
+}
+
+/// One request for adjacent blocks, the first of which starts at `block_lsn`.
+pub struct BlockRead {
+    extent: ArchiveExtent,
+    block_lsn: Lsn,
+    start_lsn: Lsn,
+    pub end_lsn: Lsn,
 }
 
 /// One branch's archive.
@@ -203,32 +212,37 @@ impl Archive {
 
     /// Returns consecutive batches from the record boundary `from`, which is before the archive's end.
     pub async fn read_wal(&self, record: &ArchiveRecord, from: Lsn) -> Result<Vec<WalBatch>> {
-        let mut blocks = self.find_blocks(record, Target::Lsn(from)).await?;
-        blocks.retain(|block| block.start.get_lsn() < from + READ_AHEAD_BYTES);
+        let reads = self.plan_reads(record, from..from + READ_AHEAD_BYTES).await?;
+        future::try_join_all(reads.into_iter().take(MAX_PARALLEL_READS).map(|read| self.run_read(read))).await
+    }
+
+    /// Covers a prefix of `range`, which starts at a record boundary before the archive's end.
+    pub async fn plan_reads(&self, record: &ArchiveRecord, range: Range<Lsn>) -> Result<Vec<BlockRead>> {
+        let mut blocks = self.find_blocks(record, Target::Lsn(range.start)).await?;
+        blocks.retain(|block| block.start.get_lsn() < range.end);
         let are_adjacent = |left: &IndexEntry, right: &IndexEntry| {
             left.extent.object_nonce == right.extent.object_nonce
                 && left.extent.byte_range.end == right.extent.byte_range.start
         };
-        let read_run = async |run: &[IndexEntry]| {
-            let first = &run[0];
-            let last = &run[run.len() - 1];
+        let plan_read = |run: &[IndexEntry]| {
+            let (first, last) = (&run[0], &run[run.len() - 1]);
             let byte_range = first.extent.byte_range.start..last.extent.byte_range.end;
-            let bytes = self.read_frames(&ArchiveExtent { byte_range, ..first.extent }).await?;
-            let block_lsn = first.start.get_lsn();
-            let start_lsn = first.start.get_lsn().max(from);
-            if block_lsn + bytes.len() as u64 != last.end.lsn {
-                return Err(Error::corruption(format!(
-                    "archived blocks at {block_lsn} do not end at {}",
-                    last.end.lsn
-                )));
+            BlockRead {
+                extent: ArchiveExtent { byte_range, ..first.extent },
+                block_lsn: first.start.get_lsn(),
+                start_lsn: first.start.get_lsn().max(range.start),
+                end_lsn: last.end.lsn,
             }
-            Ok(WalBatch { start_lsn, bytes: bytes.slice((start_lsn - block_lsn) as usize..) })
         };
-        let mut reads = Vec::new();
-        for run in blocks.chunk_by(are_adjacent).flat_map(|run| run.chunks(BLOCKS_PER_READ)).take(MAX_PARALLEL_READS) {
-            reads.push(read_run(run));
+        Ok(blocks.chunk_by(are_adjacent).flat_map(|run| run.chunks(BLOCKS_PER_READ)).map(plan_read).collect())
+    }
+
+    pub async fn run_read(&self, BlockRead { extent, block_lsn, start_lsn, end_lsn }: BlockRead) -> Result<WalBatch> {
+        let bytes = self.read_frames(&extent).await?;
+        if block_lsn + bytes.len() as u64 != end_lsn {
+            return Err(Error::corruption(format!("archived blocks at {block_lsn} do not end at {end_lsn}")));
         }
-        future::try_join_all(reads).await
+        Ok(WalBatch { start_lsn, bytes: bytes.slice((start_lsn - block_lsn) as usize..) })
     }
 
     /// Returns the commits of `xid` in the WAL that is not deleted, oldest first. It reads each level in parallel.

@@ -10,6 +10,7 @@ mod forced_recovery;
 mod missed_epochs;
 mod missing_wal;
 mod pool;
+mod range_reads;
 mod reachability;
 mod reader_groups;
 mod resolution;

@@ -1,6 +1,5 @@
 //! Follows a branch's committed log. `reader_groups` fills the subscriptions' queues.
 
-use std::ops::Range;
 use std::sync::Arc;
 
 use branchline_metadata::records::Incarnation;
@@ -94,17 +93,5 @@ impl LogClient {
     /// It is evaluated for each fetch. Call this at most once.
     pub fn deprioritize_test_branches(&self, is_test_branch: impl Fn(BranchId) -> bool + Send + Sync + 'static) {
         assert!(self.0.is_test_branch.set(Box::new(is_test_branch)).is_ok(), "is_test_branch is already set");
-    }
-
-    /// Reads raw WAL from the record boundary `range.start`. It waits until `range.end` is committed.
-    pub async fn read_wal(&self, branch: BranchId, range: Range<Lsn>) -> Result<Vec<u8>> {
-        let length = range.end.0.saturating_sub(range.start.0) as usize;
-        let mut subscription = self.subscribe_wal(branch, range.start);
-        let mut wal = Vec::new();
-        while wal.len() < length {
-            wal.extend_from_slice(&subscription.receive_batch().await?.bytes);
-        }
-        wal.truncate(length);
-        Ok(wal)
     }
 }

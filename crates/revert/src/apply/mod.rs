@@ -20,6 +20,7 @@ pub use self::merge::{Policies, load_policies};
 pub use self::replacements::find_replaced_rows;
 use self::transaction::Locking;
 use crate::RevertTransactions;
+use crate::catalog::Tables;
 use crate::chains::{Chain, ChainIndex};
 use crate::collections::{LargeMap, LargeSet, collect_items};
 use crate::mistake::Mistake;
@@ -74,7 +75,9 @@ pub struct Reverter<'a> {
     policies: &'a Policies,
     replaced_rows: &'a LargeSet<ChainIndex>,
     target: Target,
-    has_committed: Cell<bool>,
+    /// The definitions that the last transaction locked, which the next one is likely to find again.
+    recent_tables: RefCell<Tables>,
+    committed_xids: RefCell<Vec<u64>>,
 }
 
 impl<'a> Reverter<'a> {
@@ -86,11 +89,12 @@ impl<'a> Reverter<'a> {
         replaced_rows: &'a LargeSet<ChainIndex>,
         target: Target,
     ) -> Self {
-        Self { mistake, values, options, policies, replaced_rows, target, has_committed: Cell::new(false) }
+        let (recent_tables, committed_xids) = Default::default();
+        Self { mistake, values, options, policies, replaced_rows, target, recent_tables, committed_xids }
     }
 
-    pub fn has_committed(&self) -> bool {
-        self.has_committed.get()
+    pub fn take_committed_xids(&self) -> Vec<u64> {
+        self.committed_xids.take()
     }
 
     pub async fn revert_rows(&self, sessions: &[Session], rows: &[ChainIndex]) -> Result<Outcome> {

@@ -10,7 +10,7 @@ use super::merge::merge_row;
 use super::{Note, Reverter, Verdict};
 use crate::catalog::Tables;
 use crate::chains::{Chain, ChainIndex, ChainState};
-use crate::session::{Row, Session, SqlError, SqlResult};
+use crate::session::{Row, Session, SqlError, SqlResult, copy_row};
 use crate::values::read_versions;
 
 pub struct RowWrite {
@@ -62,9 +62,9 @@ impl Reverter<'_> {
         for (oid, versions) in versions_by_table {
             // A row has moved to a partition that the transaction has not locked.
             let table = tables.get(&oid).ok_or(SqlError::Contention)?;
-            let store_row = |position: usize, xmin, row| {
+            let store_row = |position: usize, xmin, row: &[Option<&str>]| {
                 let (_, expected_xmin, index) = versions[position];
-                rows.extend((xmin == expected_xmin).then_some((index, row)));
+                rows.extend((xmin == expected_xmin).then(|| (index, copy_row(row))));
                 Ok(())
             };
             read_versions(session, table, versions.iter().map(|version| version.0), store_row).await?;
@@ -77,8 +77,13 @@ impl Reverter<'_> {
         let mut live_rows = Self::read_live_rows(session, tables, &chains).await?;
         let (mut plan, mut counters, mut operands) = (Plan::default(), Vec::new(), <[Row; 3]>::default());
         for (index, chain) in chains {
-            let [before, after] = self.values.read_row(index)?;
-            let old = if chain.state == ChainState::Clean { after.clone() } else { live_rows.remove(&index) };
+            let [before, mut after] = self.values.read_row(index)?;
+            let old = match chain.state {
+                // The merge would return `before`.
+                ChainState::Clean if self.policies.is_empty() => after.take(),
+                ChainState::Clean => after.clone(),
+                _ => live_rows.remove(&index),
+            };
             if old.is_none() && chain.live.is_some() {
                 plan.stale_rows.push((index, chain));
                 continue;

@@ -17,7 +17,7 @@ pub fn find_replaced_rows(mistake: &Mistake, values: &RowValues, rows: &[ChainIn
     let (hasher, mut key_changes) = (foldhash::quality::RandomState::default(), collect_items([]));
     for &index in rows {
         let table = mistake.get_root_table(&mistake.get_chain(index));
-        let [before, after] = values.read_row(index)?.map(|row| Some(hasher.hash_one(table.extract_primary_key(row?))));
+        let [before, after] = values.map_row(index, |row| hasher.hash_one(table.extract_primary_key(row)))?;
         if before == after {
             continue;
         }

@@ -6,7 +6,7 @@ use branchline_types::{Error, Result};
 use super::plan::RowWrite;
 use crate::catalog::{Table, Tables};
 use crate::session::{InputRows, Session, SqlError, SqlResult, TID_PLAN, format_output, parse_position};
-use crate::values::format_tid;
+use crate::values::{format_tid, split_by_blocks};
 
 /// In the order that frees unique keys before it uses them.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -35,6 +35,10 @@ fn classify_write(RowWrite { chain, new, .. }: &RowWrite) -> (Action, Oid) {
         Some(table) if [before_table, after_table] == [Some(table); 2] => (Action::Update, table),
         Some(table) => (Action::Move, table),
     }
+}
+
+fn get_live_block(write: &RowWrite) -> Option<u32> {
+    write.chain.live.map(|(location, _)| location.tid.0)
 }
 
 fn find_assignable_column(table: &Table) -> Option<usize> {
@@ -103,6 +107,7 @@ async fn run_statement(session: &Session, tables: &Tables, writes: &mut [RowWrit
             if names.is_empty() { String::new() } else { format!("({name_list})") }
         ),
     };
+    session.prefetch_blocks(oid, writes.iter().filter_map(get_live_block)).await?;
     session.execute_statements(&format!("SAVEPOINT write; {TID_PLAN}")).await?;
     let result = session.query_as_owner(table.owner, &statement, &values).await;
     match &result {
@@ -150,7 +155,8 @@ pub async fn execute_writes(
             results.extend(group.iter().map(|_| WriteResult::Unchanged));
             continue;
         }
-        let mut parts = vec![group];
+        let mut parts = Vec::from_iter(split_by_blocks(group, |write| get_live_block(write).unwrap_or(0)));
+        parts.reverse();
         while let Some(part) = parts.pop() {
             match run_statement(session, tables, part).await {
                 Err(SqlError::Violation(reason)) if part.len() == 1 => results.push(WriteResult::Violation(reason)),

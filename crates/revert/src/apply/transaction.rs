@@ -82,11 +82,11 @@ impl Reverter<'_> {
 
     async fn commit_transaction(&self, Attempt { session, tables, reverted_roots, .. }: &Attempt<'_>) -> SqlResult<()> {
         let names: Vec<_> = reverted_roots.iter().map(|root| tables[root].listed_name.as_str()).collect();
-        let query = format!("SELECT set_config('{REVERTED_TABLES_SETTING}', $1, true)");
-        session.client.query_typed(&query, &[(&names.join("\n"), Type::TEXT)]).await?;
+        let query = format!("SELECT pg_current_xact_id()::text FROM set_config('{REVERTED_TABLES_SETTING}', $1, true)");
+        let xids: Vec<u64> = session.query_json(&query, &[(&names.join("\n"), Type::TEXT)]).await?;
         // After a failed commit, only the log tells the outcome, so the whole job starts again.
         session.execute_statements("COMMIT").await.map_err(Error::from)?;
-        self.has_committed.set(true);
+        self.committed_xids.borrow_mut().extend(xids);
         Ok(())
     }
 
@@ -113,7 +113,10 @@ impl Reverter<'_> {
         let query = "SELECT relid::oid::text FROM unnest($1) root, pg_partition_tree(root)";
         let partitions: Vec<Oid> =
             session.query_json(query, &[(&Vec::from_iter(routing_roots), Type::OID_ARRAY)]).await?;
-        let tables = load_tables(session, oids.iter().copied().chain(partitions)).await?;
+        let (locked_oids, mut tables) = (&oids | &BTreeSet::from_iter(partitions), self.recent_tables.borrow().clone());
+        if tables.keys().ne(&locked_oids) {
+            tables = load_tables(session, locked_oids).await?;
+        }
         for oid in &oids {
             self.mistake.tables[oid].require_same_layout(&tables)?;
         }
@@ -139,11 +142,10 @@ impl Reverter<'_> {
             statements += &format!("; LOCK ONLY {} IN {mode} MODE", table.name);
         }
         session.execute_statements(&statements).await?;
-        if load_tables(session, tables.keys().copied()).await? == tables {
-            Ok(tables)
-        } else {
-            Err(SqlError::Contention)
-        }
+        let locked_tables = load_tables(session, tables.keys().copied()).await?;
+        let is_unchanged = locked_tables == tables;
+        self.recent_tables.replace(locked_tables);
+        if is_unchanged { Ok(tables) } else { Err(SqlError::Contention) }
     }
 
     /// Repeats the rows that were stale or violated a constraint, until a pass changes nothing.

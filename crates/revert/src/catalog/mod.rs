@@ -126,8 +126,8 @@ impl Table {
     }
 
     /// It is empty for a table without a primary key.
-    pub fn extract_primary_key(&self, row: Row) -> Row {
-        self.columns.iter().zip(row).filter(|(column, _)| column.is_key).map(|(_, value)| value).collect()
+    pub fn extract_primary_key<'a>(&self, row: &[Option<&'a str>]) -> Vec<Option<&'a str>> {
+        self.columns.iter().zip(row).filter(|(column, _)| column.is_key).map(|(_, value)| *value).collect()
     }
 
     pub fn name_values(&self, row: Row) -> NamedValues {

@@ -6,16 +6,16 @@
 #[cfg(test)]
 mod tests;
 
-use branchline_compute_shared::REVERSAL_MARKER_PREFIX;
-use branchline_postgres_format::{Event, Oid, Record, ResourceManager, Xid, widen_xid};
+use branchline_postgres_format::{Oid, Xid, widen_xid};
 use branchline_types::{Error, RelationId, Result};
 use foldhash::{HashMap, HashSet};
 use serde::{Deserialize, Serialize};
 
 use crate::collections::{LargeMap, LargeSet, LargeVec, PendingItems, collect_items};
-use crate::heap_records::{HeapChange, Tid, visit_heap_changes};
+use crate::heap_records::{HeapChange, Tid};
 use crate::marker::{MarkedRow, Marker};
-use crate::wal::{Commit, decode_completion};
+use crate::wal::Commit;
+use crate::wal_events::WalEvent;
 
 pub type ChainIndex = u32;
 /// `2 * n` is the state just before the mistake's commit with index `n`, and `2 * n + 1` is the state just after it.
@@ -158,19 +158,16 @@ impl ChainTracker {
         }
     }
 
-    pub fn add_record(&mut self, record: &Record) -> Result<()> {
-        let xid = record.header.xid;
-        if let Some(completion) = decode_completion(record)? {
-            return self.end_transaction(completion.xid, completion.subtransactions.iter(), completion.is_commit);
+    pub fn add_event(&mut self, xid: Xid, event: WalEvent) -> Result<()> {
+        match event {
+            WalEvent::Change(file, change) => return self.add_change(xid, file, change),
+            WalEvent::End { is_commit, subtransactions, .. } => {
+                return self.end_transaction(xid, subtransactions.into_iter(), is_commit);
+            }
+            WalEvent::Marker(marker) => self.add_marker(xid, *marker),
+            WalEvent::CreatedFile(_) | WalEvent::UnloggedWrite(_) => {}
         }
-        if record.header.resource_manager == ResourceManager::LOGICAL_MESSAGE
-            && let Event::LogicalMessage { is_transactional: true, prefix, content, .. } = record.decode_event()?
-            && prefix == REVERSAL_MARKER_PREFIX.as_bytes()
-            && let Some(marker) = Marker::decode_content(content)
-        {
-            self.add_marker(xid, marker);
-        }
-        visit_heap_changes(record, |file, change| self.add_change(xid, file, change))
+        Ok(())
     }
 
     /// Treats a row as deleted by the mistake's only transaction. It precedes all records.

@@ -19,7 +19,7 @@ unsafe fn read_block_id(id: *const sys::BlockIdData) -> u32 {
 
 /// # Safety
 /// `relation` is open.
-unsafe fn get_main_fork(relation: *mut RelationData) -> RelationFork {
+pub unsafe fn get_main_fork(relation: *mut RelationData) -> RelationFork {
     // SAFETY: the caller guarantees it.
     let relation = unsafe {
         let locator = relation.byte_add(sys::RELATION_LOCATOR_OFFSET).cast();

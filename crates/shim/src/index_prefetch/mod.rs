@@ -4,6 +4,7 @@
 
 #![allow(unsafe_code)]
 
+mod announced_blocks;
 mod buffers;
 mod descriptor;
 mod key_list;
@@ -15,6 +16,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use branchline_compute_shared::{Access, IndexPrefetcher, ScanPage};
 use branchline_types::Result;
 
+pub use self::announced_blocks::prefetch_announced_blocks;
 use self::descriptor::ScanDescriptor;
 use self::lookahead::{ScanFiles, ScanLookahead};
 use crate::files::{misses, use_page_reader};
