@@ -43,3 +43,9 @@ process paused for 60 s. Catching up was not measured.
 |---|---|---|---|
 |204a753|7,973, 7,992, 7,937; about 2,700 after 40 s|17.3, 15.8, 16.8|61, 61, 61|
 |32ede1c|12,000, 11,999, 12,000|96.9, 92.8, 97.4|27, 61, 22|
+
+## A shard that the outage stops
+
+A file copy does not use the spool, so its shard stopped, and the branch's writer got the floor of 4 MB/s. A slower writer cannot help that shard. A page server now reports
+whether its probe of the store fails, and a stalled shard then allows 96 MB/s, like a stalled archive. A full spool still imposes the floor. The test is
+`file_copy_during_object_store_outage_does_not_throttle_transactions`.

@@ -1,0 +1,31 @@
+# Measuring storage at size
+
+**Problem.** The largest database had 307 GB of pages, and the largest fold 500 MB. The figures of `benchmarks/storage.sh` are in
+[performance.md](../docs/performance.md#storage).
+
+|Way to 4 TB|Verdict|
+|---|---|
+|`INSERT` with one row in each page|0.3–0.65 GB/s on 6 cores in an earlier run, because PostgreSQL builds and evicts each page|
+|**Write only each page's WAL record, and restart the server**|Chosen: 1.3–3.6 GB/s on 4 shared cores. Log, ingest, compaction and redo run unchanged|
+
+The pages compress about 1,000-fold. So the run tests key counts and indexes, but each shard's fold is a single job, and the work that a kill discards at full job size is still only computed.
+
+## Findings
+
+- Nothing grew with the size: after 512 GB, a loaded GB wrote at most 5.2 MB, and a page server had 1.4–2.1 GB of memory.
+- The eight shards passed 512 GB and split to 16 in 110 s, during `gc`. That command and its repetition after a kill took 1,047 s at a low priority on saturated cores.
+  They shrank the storage from 4.2 to 2.9 GB. The page servers read about 13 GB, and wrote 4.7 GB. One read took 13 s; its cause is unknown.
+- **`verify` failed twice at 4 TB**, after 111 and 75 s, because rebalancing moved a shard.
+- **At 32 GB, the loss of the largest layer failed every read of a new table.** Its run began at LSN 0. The guess, not confirmed, is that it held values that a restarted ingest reads.
+- With 256 MB of unflushed WAL in 4 million records, a restore on erased page servers took 14–29 s. Nothing had been flushed at the load's end, so they probably ingested all of it again.
+- The profiles of both ingest workloads are flat: `memmove` has 6–9%, and no other function of the services over 3%. MinIO takes 18–28% of the machine's samples.
+- Uniform updates wrote more than on 204a753, but had also finished more merges when the writer stopped: 6 and 9 against 3. A comparison needs many more flushes than 27.
+- Bulk inserts were slower than on 204a753 in all three pairs, on a machine whose load varied severalfold. That needs an idle machine.
+- The import's CPU time is mostly in the page servers (11 s) and MinIO (12 s), not the agent (3 s). Loopback has no round trip for `--jobs` to hide.
+
+## Next steps
+
+1. Let `verify` continue on a shard's new owner.
+2. Store the values that ingest reads twice, and rebuild runs that the horizon has passed.
+3. Repeat the rates on an idle machine, the import with a link delay, and the outage for 15 minutes.
+4. Send file copies through the spool. Delay a bulk load's first 8 MB when another database of its host commits.
