@@ -68,6 +68,9 @@ No switch turns the wait off. To see the history checker fail, make `admit_input
 Both runs shared three cores of an overloaded machine. The first also had no commit for 120 s after a failover to a replica with paused replay. The promotion
 timed out as designed, a new server ran after 44 s, and logins then kept timing out, as did probes between healthy nodes. The load is the likely cause, but that is not proven.
 
+A third run, with `--seed 2 --faults pause-replica,erase-replica-host,kill-host,kill-control-plane`, had no stale read among 6,533, but failed: the final swap, of a promoted replica,
+kept timing out in `GetStandbyStatus`. Other calls between healthy nodes timed out too, and the mean was 5 commits a second. It needs a diagnosis on quiet cores.
+
 ## Next steps
 
 - Run `benchmarks/replicas.py` with a release build on a quiet machine, and the checker with `--replicas 2 --namespaces` and every fault. Neither has been done.
