@@ -89,4 +89,4 @@ objects back gives one complete bucket.
 **Cost.** One etcd read every 5 s on each storage node and controller. A cluster that uploads adds one write and three object requests in that time. A deleted token
 stops uploads until an operator stores it again, as with `cluster-id`.
 
-**Tests.** `reproductions/metadata/bucket_token.py`.
+**Tests.** Both cases of `reproductions/metadata/bucket_token.py` fail on 31188e2.

@@ -15,7 +15,8 @@ The pages compress about 1,000-fold. So the run tests key counts and indexes, bu
 - Nothing grew with the size: after 512 GB, a loaded GB wrote at most 5.2 MB, and a page server had 1.4–2.1 GB of memory.
 - The eight shards passed 512 GB and split to 16 in 110 s, during `gc`. That command and its repetition after a kill took 1,047 s at a low priority on saturated cores.
   They shrank the storage from 4.2 to 2.9 GB. The page servers read about 13 GB, and wrote 4.7 GB. One read took 13 s; its cause is unknown.
-- **`verify` failed twice at 4 TB**, after 111 and 75 s, because rebalancing moved a shard.
+- **`verify` failed twice at 4 TB**, after 111 and 75 s, because a shard moved. Its 30 s of retries count from a step's start, so a longer step gets none.
+  A third run read all layers in 129 s, and reported only the deleted one, with its table.
 - **At 32 GB, the loss of the largest layer failed every read of a new table.** Its run began at LSN 0. The guess, not confirmed, is that it held values that a restarted ingest reads.
 - With 256 MB of unflushed WAL in 4 million records, a restore on erased page servers took 14–29 s. Nothing had been flushed at the load's end, so they probably ingested all of it again.
 - The profiles of both ingest workloads are flat: `memmove` has 6–9%, and no other function of the services over 3%. MinIO takes 18–28% of the machine's samples.
@@ -25,7 +26,7 @@ The pages compress about 1,000-fold. So the run tests key counts and indexes, bu
 
 ## Next steps
 
-1. Let `verify` continue on a shard's new owner.
+1. Repeat a step of `verify` whenever its shard's generation has changed, and continue in both halves after a split.
 2. Store the values that ingest reads twice, and rebuild runs that the horizon has passed.
 3. Repeat the rates on an idle machine, the import with a link delay, and the outage for 15 minutes.
 4. Send file copies through the spool. Delay a bulk load's first 8 MB when another database of its host commits.
