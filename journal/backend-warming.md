@@ -111,7 +111,22 @@ first used only under the role and the settings of its planning**. PostgreSQL ha
   discards the unused plans, and only statements with built-in parameter types are planned.
 - PostgreSQL applies a reload after it has read a message. That one `Bind` gets a plan from before the reload, as it would on a stock server.
 - `in_hot_standby` changes at the promotion, so the hash omits it.
-- The comparisons end after 512, by discarding whatever is still unused.
+- The comparisons end once every plan has been used, or after 128, by discarding the rest.
+
+The first version formatted every value for its hash, and made all 512 comparisons even when every plan had been used. That probably explains
+why its saturated worst second was 66–72%, against 82–88% on 204a753. The hash now reads the variables directly.
+
+Median backend CPU of 12 connections with three prepared statements, in µs. Three development builds ran at the same time on a loaded machine,
+with three swaps each:
+
+|Build|First transaction|The next 17|
+|---|---|---|
+|No warmed plans|2,087, 2,173, 2,464|1,200, 1,301, 1,327|
+|First version|1,362, 2,054, 2,314|1,505, 1,653, 1,654|
+|Direct hash, until all plans are used|1,639, 1,998, 2,082|1,331, 1,406, 1,416|
+
+So a first transaction still takes 1.2 to 1.6 times a later one, against 1.7 to 1.9. Measure the saturated row again first. If it stays under
+204a753's, remove `plan_statements` and compare.
 
 `first_use_of_warmed_plan_equals_a_new_analysis` compares first uses with a new analysis, after random changes before the preparation,
 between it and the switch, and in the transaction.

@@ -197,3 +197,16 @@ On 8 cores, with two for each agent, a temporary build of `3ec88d1` turned off o
 
 Here the release is no better, and the controls vary as much as the builds. So this neither confirms the regression nor
 finds its cause. The last row deserves more runs.
+
+## One benchmark with equal hosts
+
+The earlier script pinned the two agents, but let the clients and the storage nodes run on the same CPUs, and compared every second with
+the mean of both hosts' controls. `swap.sh` now keeps all else off the agents' CPUs, and compares each side of a switch with its own control.
+On 204a753 the saturated controls then were within 3%, but on c056782 they ranged from 5,900 to 7,600 TPS, in a run with CPU steal.
+[performance.md](../docs/performance.md#with-tls-and-round-trips) has the one short run so far. To examine next:
+
+- With 2,000 connections, the command lost its controller on both builds. We suspect the link emulator: it needs 36,000 sockets, and the limit was 20,000.
+- With one hot row at 0.5 ms, all three worst seconds began 2.7–3.0 s before the switch, at the swap's start, so the drain did not cause them. All
+  but the agents shared four cores there. With ten rows they began 5–11 s before it, also near the swap's start. At 2 ms, ten rows had theirs at the switch.
+- The `pgbouncer` row had only 3 s of warm-up after 5,000 logins, and its worst control was 70%.
+- A replacement's shared buffers still start almost empty.

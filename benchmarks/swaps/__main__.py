@@ -154,6 +154,10 @@ def main() -> None:
     rows = build_rows(options.large_size_mb)
     print("Each figure is the minimum/median/maximum of the swaps, and the first is the worst second.")
     for name in options.rows:
+        if max_file_count < rows[name].min_file_limit:
+            print(f"{name} FAILED: `ulimit -Hn` is {max_file_count}, expected at least {rows[name].min_file_limit}")
+            has_failed = True
+            continue
         has_failed |= measure_row(name, rows[name], cpus, options)
     sys.exit(has_failed)
 

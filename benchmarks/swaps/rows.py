@@ -13,6 +13,8 @@ class Row:
     target_percent: int = 95
     # The part of all CPUs that each compute agent gets.
     agent_cpu_fraction: float = 1 / 4
+    # During a swap, the link emulator has 18 sockets for each server connection.
+    min_file_limit: int = 20_000
 
 
 def build_timed_group(client_count: int, milliseconds: str, is_measured: bool = False) -> ClientGroup:
@@ -29,7 +31,8 @@ def build_rows(large_size_mb: int) -> dict[str, Row]:
     prefix_script = ["BEGIN;", *["TABLE pgbench_branches;"] * 14, *[INSERT] * 4, "COMMIT;"]
     return {
         "orders": Row(Orders(200, 12_000, 500), 97),
-        "connections": Row(Orders(2000, 4000, 50)),
+        "connections-1000": Row(Orders(1000, 2000, 50)),
+        "connections-2000": Row(Orders(2000, 4000, 50), min_file_limit=40_000),
         "pgbouncer": Row(Pgbench(10, [ClientGroup(5000, "simple-update", rate=2000, pool_size=200)])),
         **{
             f"{name}-{percent}": Row(OpenLoop(name, percent))

@@ -249,8 +249,10 @@ declare_postgres_interface! {
         PANIC: c_int;
         PERFORM_DELETION_INTERNAL: c_int;
         PGC_BACKEND: GucContext;
+        PGC_BOOL: c_uint;
         PGC_POSTMASTER: GucContext;
         PGC_REAL: c_uint;
+        PGC_STRING: c_uint;
         PGC_SIGHUP: GucContext;
         PGC_SUSET: GucContext;
         PGC_S_ARGV: GucSource;

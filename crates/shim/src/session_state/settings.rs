@@ -2,10 +2,10 @@
 
 use std::ffi::{CStr, CString, c_int};
 use std::ops::RangeInclusive;
-use std::ptr;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicPtr, AtomicUsize};
 use std::sync::{Mutex, OnceLock};
+use std::{ptr, slice};
 
 use branchline_session_protocol::{Setting, StateChange, UncommittedSetting};
 
@@ -63,17 +63,24 @@ fn is_placeholder(setting: *mut config_generic) -> bool {
 }
 
 /// Returns the settings whose current value has one of `sources`, in the order in which they can be restored.
-///
+fn list_settings(sources: RangeInclusive<GucSource>) -> Vec<Setting> {
+    let mut settings = Vec::new();
+    // SAFETY: the setting is live.
+    visit_settings(sources, |setting| settings.extend(unsafe { read_setting(setting) }));
+    settings.sort_unstable_by(|first, second| get_sort_key(first).cmp(&get_sort_key(second)));
+    settings
+}
+
 /// Every commit calls this with cold caches, and following the list would take one cache miss after another. Checking
 /// the links against the last walk lets the misses overlap.
-fn list_settings(sources: RangeInclusive<GucSource>) -> Vec<Setting> {
+fn visit_settings(sources: RangeInclusive<GucSource>, visit_setting: impl FnMut(*mut config_generic)) {
     /// Begins and ends with the head.
     static LAST_WALK: Mutex<Vec<usize>> = Mutex::new(Vec::new());
     let head = LIST_HEAD.load(Relaxed);
     let mut walk = LAST_WALK.lock().expect("a panic aborts");
     // SAFETY: the list is circular, and each of its other nodes is inside a live setting. The check stops at the first
     // link that differs, so it reads only nodes that are in the list.
-    let mut settings: Vec<_> = unsafe {
+    unsafe {
         let get_next_node = |node: *mut dlist_node| dlist_node::next.read_value(node);
         if walk.is_empty()
             || !walk.windows(2).all(|link| get_next_node(ptr::with_exposed_provenance_mut(link[0])).addr() == link[1])
@@ -85,11 +92,8 @@ fn list_settings(sources: RangeInclusive<GucSource>) -> Vec<Setting> {
         (walk[1..walk.len() - 1].iter())
             .map(|&node| ptr::with_exposed_provenance_mut(node - sys::NONDEFAULT_LINK_OFFSET))
             .filter(|&setting| sources.contains(&config_generic::source.read_value(setting)))
-            .filter_map(|setting| read_setting(setting))
-            .collect()
-    };
-    settings.sort_unstable_by(|first, second| get_sort_key(first).cmp(&get_sort_key(second)));
-    settings
+            .for_each(visit_setting);
+    }
 }
 
 /// `session_authorization` resets `role`, and either can remove a privilege that another value needs.
@@ -133,10 +137,25 @@ pub fn list_session_settings() -> Vec<Setting> {
 
 /// Covers every source but the server's configuration, which only a reload changes.
 pub fn hash_settings() -> u64 {
-    let settings = list_settings(sys::PGC_S_GLOBAL..=sys::PGC_S_SESSION);
-    // Each promotion changes this one.
-    let settings = settings.iter().filter(|setting| *setting.name != *c"in_hot_standby");
-    crate::warming::compute_hash(Vec::from_iter(settings.map(|setting| (&setting.name, &setting.value))))
+    let mut hash = 0_u64;
+    // SAFETY: the setting is live. Every type's structure has the pointer to its variable at the same offset.
+    visit_settings(sys::PGC_S_GLOBAL..=sys::PGC_S_SESSION, |setting| unsafe {
+        let name = CStr::from_ptr(config_generic::name.read_value(setting));
+        // Each promotion changes the first.
+        if name == c"in_hot_standby" || EXCLUDED_NAMES.contains(&name) {
+            return;
+        }
+        let variable = sys::config_real::variable.read_value(setting.cast());
+        let value = match config_generic::vartype.read_value(setting) {
+            sys::PGC_STRING => borrow_text(*variable.cast()),
+            sys::PGC_BOOL => slice::from_raw_parts(variable.cast(), size_of::<bool>()),
+            sys::PGC_REAL => slice::from_raw_parts(variable.cast(), size_of::<f64>()),
+            _ => slice::from_raw_parts(variable.cast(), size_of::<c_int>()),
+        };
+        // A restoration changes the order of the list.
+        hash = hash.wrapping_add(crate::warming::compute_hash((name, value)));
+    });
+    hash
 }
 
 /// Returns the session's settings as a rollback would leave them, or `None` if the open transaction has replaced the

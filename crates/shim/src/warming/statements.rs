@@ -19,7 +19,7 @@ use crate::postgres::{read_global, sys};
 
 const MAX_STATEMENT_COUNT: usize = 128;
 /// A plan that is still unused after this many comparisons is discarded, which ends their cost.
-const MAX_CHECK_COUNT: u32 = 512;
+const MAX_CHECK_COUNT: u32 = 128;
 /// The utility commands that cannot execute a prepared statement.
 const SIMPLE_COMMANDS: [&[u8]; 9] =
     [b"BEGIN", b"START TRANSACTION", b"COMMIT", b"ROLLBACK", b"SAVEPOINT", b"RELEASE", b"SET", b"SHOW", b"UNLISTEN"];
@@ -32,6 +32,12 @@ struct UnusedPlans {
     /// Each source's use count after its planning, by its address.
     use_counts: BTreeMap<usize, i64>,
     check_count: u32,
+}
+
+impl UnusedPlans {
+    fn contains_source(&self, source: PlanSource) -> bool {
+        self.use_counts.get(&source.get_address()) == Some(&source.count_uses()) && source.can_plan_ahead()
+    }
 }
 
 fn lock_unused_plans() -> MutexGuard<'static, Option<UnusedPlans>> {
@@ -69,7 +75,9 @@ pub fn plan_statements(runner: &StepRunner, histories: &BTreeMap<u64, PlanHistor
 pub fn check_unused_plans(hash_settings: HashSettings) {
     let is_outdated = lock_unused_plans().as_mut().is_some_and(|plans| {
         plans.check_count += 1;
-        plans.check_count > MAX_CHECK_COUNT || plans.environment_hash != hash_environment(hash_settings)
+        plans.check_count > MAX_CHECK_COUNT
+            || !iterate_sources().any(|source| plans.contains_source(source))
+            || plans.environment_hash != hash_environment(hash_settings)
     });
     if is_outdated {
         discard_unused_plans();
@@ -92,7 +100,6 @@ pub fn observe_command(command: &[u8]) {
 }
 
 fn discard_unused_plans() {
-    let Some(UnusedPlans { use_counts, .. }) = lock_unused_plans().take() else { return };
-    let is_unused = |source: &PlanSource| use_counts.get(&source.get_address()) == Some(&source.count_uses());
-    iterate_sources().filter(|source| source.can_plan_ahead()).filter(is_unused).for_each(PlanSource::discard_analysis);
+    let Some(plans) = lock_unused_plans().take() else { return };
+    iterate_sources().filter(|&source| plans.contains_source(source)).for_each(PlanSource::discard_analysis);
 }
