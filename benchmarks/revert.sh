@@ -1,6 +1,7 @@
 #!/usr/bin/env bash
 # Times mistakes and their reversals in a table of ROWS rows, and compares its checksum with the one from before.
 # WRITE_RATE transactions a second update Zipf-distributed rows of it meanwhile. CASES selects the functions `time_NAME`.
+# Arguments are those of `cluster up`.
 # shellcheck source=benchmarks/common.sh
 source "$(dirname "$0")/common.sh"
 row_count=${ROWS:-7000000}
@@ -8,7 +9,7 @@ large_count=${LARGE_ROWS:-$((row_count / 6))}
 write_rate=${WRITE_RATE:-12000}
 postgres_directory=$("$BRANCHLINE" --json install-runtime | sed -n 's/.*"postgres": "\(.*\)".*/\1/p')
 
-start_networked_cluster
+start_networked_cluster "$@"
 "$BRANCHLINE" database create shop --cache-size "${CACHE_SIZE:-4GB}" >/dev/null
 run_sql shop 'CREATE TABLE accounts (id int, total bigint, visits int, note text)' 'CREATE TABLE commits (time timestamptz)' \
   "INSERT INTO accounts SELECT id, id, 0, repeat(md5(id::text), 3) FROM generate_series(1, $row_count) id" \

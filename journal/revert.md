@@ -91,8 +91,26 @@ Workers now always read their locks. Each log records where this release's WAL b
 
 ## Results
 
-[The benchmark](../docs/performance.md#reversals) misses its targets for large mistakes. In an unoptimized build, 400,000 updated rows took 7 s for two
-passes over the WAL and the servers' starts, 3 s to read, 10 s to write, and 3 s to read the reversal's own WAL. Nothing overlaps yet, all columns are read, and one thread decodes.
+[The benchmark](../docs/performance.md#reversals) misses its targets for large mistakes. In the first version, unoptimized, 400,000 updated rows took 7 s for two
+passes over the WAL and the servers' starts, 3 s to read, 10 s to write, and 3 s to read the reversal's own WAL.
+
+**The limit for a large update.** These are a stock backend's CPU times for the writing statement alone, with 100,000 rows and one run each on a busy
+machine. The mistake took 3.8–5.7 µs for each row.
+
+|Statement|µs for each row|
+|---|---|
+|The plain inverse `UPDATE`, which a reversal cannot know|5.8|
+|Values, `ctid` and `xmin` from `ROWS FROM`, with each row returned|8.5|
+|The same with `unnest` in the select list. Chosen|7.4|
+|That with nothing returned; with only a summary; with one array|7.2; 7.5; 10.2|
+|The second statement in the mistake's own order|10.7|
+
+So the write alone takes 1.6–1.9 times the mistake, and reading the stored values back is nearly free. The target of 1.5 needs a write that bypasses the
+executor, and with it the table's checks. A deletion maintains no index and logs no values, so its reversal is bounded by an `INSERT`, not by the mistake.
+
+**Waits.** A TID scan fetches its pages one at a time, and a temporary branch has none cached. The job now announces 512 blocks at a time through a setting, because
+`pg_prewarm` reopens all of a table's segments at each call. The archive is read with 32 requests in flight, and four threads reduce the WAL to events. Index and TOAST
+pages are still fetched singly, and reading does not overlap writing.
 
 The tracker equals a simulated heap for 300 seeds. On a cluster, 45 further seeds of `random_reversals_match_model` gave 1,284 clean rows, 225 merged
 ones and 490 conflicts, each as its model predicts.
