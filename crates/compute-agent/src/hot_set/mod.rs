@@ -3,6 +3,7 @@
 mod catalog;
 mod encoding;
 mod follower;
+mod pacer;
 mod publisher;
 mod source;
 mod streams;
