@@ -31,10 +31,20 @@ settle_storage() {
   sleep 20
 }
 
-# Arguments are the database, and then those of `bench run`.
+# Restarts the page servers with empty disks, and waits until they serve database $1.
+clear_page_server_caches() {
+  local name names
+  mapfile -t names < <("$BRANCHLINE" cluster status --json | jq -r '.nodes[] | select(.role == "page-server").name')
+  for name in "${names[@]}"; do "$BRANCHLINE" cluster stop-node "$name" &>/dev/null; done
+  for name in "${names[@]}"; do rm -r "${BRANCHLINE_CLUSTER_DIR:?}/nodes/$name"; done
+  start_cluster
+  run_sql "$1" "SELECT count(*) FROM pg_proc" >/dev/null
+}
+
+# Arguments are the database, and then those of `bench run`. CLIENT_PROGRAM selects another binary for the clients.
 run_orders() {
   BRANCHLINE_BENCH_URI=$("$BRANCHLINE" uri "$1" --endpoint writes) \
-    BRANCHLINE_BENCH_READ_URI=$("$BRANCHLINE" uri "$1" --endpoint reads) "$BRANCHLINE" bench run "${@:2}"
+    BRANCHLINE_BENCH_READ_URI=$("$BRANCHLINE" uri "$1" --endpoint reads) "${CLIENT_PROGRAM:-$BRANCHLINE}" bench run "${@:2}"
 }
 
 # Creates $2 branches of database $1, and prints percentiles of the whole command's time.

@@ -4,6 +4,7 @@
 #
 #   misses   random reads and a scan, with a cache of 32 MB
 #   hits     the same from the page cache, and on stock PostgreSQL from the kernel's, with the same shared buffers
+#   cold     a scan and random reads with a cache of 32 MB, each after the page servers have lost their caches
 #   restore  each second's reads of skewed keys on a restored branch, whose warming competes with READERS clients
 # shellcheck source=benchmarks/common.sh
 source "$(dirname "$0")/common.sh"
@@ -75,6 +76,16 @@ report_costs() {
     printf "%s: us per read: %.1f elapsed, %.1f in the backend, %.1f in page servers\n", label, $3 / $1, $2 / $1, micros / $1 }' <<<"$sums"
 }
 
+# The times include the first reads of the layers' indexes.
+time_cold_reads() {
+  local function_name
+  for function_name in scan_pages read_random_pages; do
+    clear_page_server_caches shop
+    run_sql shop "SELECT format('cold $function_name, $label: %s us per read, %s MB/s', elapsed_microseconds / read_count,
+      round(8192.0 * read_count / elapsed_microseconds, 1)) FROM measure_reads('$function_name', now(), '100ms')"
+  done
+}
+
 time_restore() {
   "$BRANCHLINE" restore shop --at '1s ago' --name restored &>/dev/null
   uri=$(get_direct_uri shop/restored)
@@ -89,8 +100,8 @@ run_on_clusters prepare_cluster
 start_stock_server shop $((size_mb / 2))
 trap 'stop_servers; run_on_clusters destroy_cluster; rmdir "$parent_directory"' EXIT
 load_table "$stock_uri"
-for case_name in ${CASES:-misses hits restore}; do
-  [[ $case_name == misses ]] && cache_mb=32 || cache_mb=$((size_mb * 2))
+for case_name in ${CASES:-misses cold hits restore}; do
+  [[ $case_name == misses || $case_name == cold ]] && cache_mb=32 || cache_mb=$((size_mb * 2))
   run_on_clusters resize_cache "$cache_mb"
   for _ in $(seq "${ROUNDS:-3}"); do
     case $case_name in
@@ -104,6 +115,7 @@ for case_name in ${CASES:-misses hits restore}; do
           label=stock report_costs "$function_name" 1 "$stock_uri"
         done
         ;;
+      cold) run_on_clusters time_cold_reads ;;
       restore) run_on_clusters time_restore ;;
       *) echo "CASES has the unknown case $case_name" >&2 && exit 2 ;;
     esac

@@ -3,9 +3,11 @@
 #
 #   restore           the time to full speed, once for each of WARMING_WAITS
 #   lost-page-server  the same, just after a page server is killed
+#   cold-restore      the same, to a target before the run's writes, after the page servers have lost their caches
 #   failover          each second's writes after the primary's host is killed
 #   latencies         the time to resolve a target to an LSN, and the first read of a hot page
 #
+# READ_SIZE limits the reads to part of the data, and P99_ALLOWANCE is that option of `bench run`. Otherwise
 # SIZE is also the size of the hot set, if it fits in three quarters of CACHE_SIZE. LINK_DELAY and LINK_BANDWIDTH emulate a
 # network, by default with round trips of 0.5 ms; LINK_DELAY=none leaves out the emulator.
 # SCALED_SIZE=300GB slows the link until SIZE takes as long as that hot set does at LINK_BANDWIDTH, which is then
@@ -52,8 +54,9 @@ measure_event() {
 # Arguments are a command that runs first, and further arguments of `restore`.
 time_full_speed() {
   local name=restored-$RANDOM
-  measure_event "$1; $BRANCHLINE restore shop --at '5s ago' --name $name --route reads ${*:2} >/dev/null 2>&1" \
-    --readers "${READERS:-32}" --read-rate "$read_rate"
+  measure_event "$1; $BRANCHLINE restore shop --at '${target_time:-5s ago}' --name $name --route reads ${*:2} >/dev/null 2>&1" \
+    --readers "${READERS:-32}" --read-rate "$read_rate" ${READ_SIZE:+--read-size "$READ_SIZE"} \
+    ${P99_ALLOWANCE:+--p99-allowance "$P99_ALLOWANCE"}
   "$BRANCHLINE" endpoint set shop reads --branch main &>/dev/null
   "$BRANCHLINE" branch delete "shop/$name" &>/dev/null
 }
@@ -116,6 +119,11 @@ time_hot_pages() {
 
 start_cluster --tls --object-latency s3 ${link_arguments:+--link-delay 0s} "$@"
 load_database shop "$size" --cache-size "${CACHE_SIZE:-6GB}"
+if [[ -n ${READ_SIZE:-} ]]; then
+  # The cache holds the end of the load until the readers' pages have replaced it.
+  run_orders shop --no-verify --writers 0 --readers 64 --read-size "$READ_SIZE" \
+    --duration "$(($(parse_megabytes "$READ_SIZE") / 100 + 1))s" >/dev/null
+fi
 ((${#link_arguments[@]} == 0)) || { settle_storage shop && start_cluster "${link_arguments[@]}"; }
 for case_name in ${CASES:-restore lost-page-server failover latencies}; do
   echo "== $case_name"
@@ -129,6 +137,12 @@ for case_name in ${CASES:-restore lost-page-server failover latencies}; do
     lost-page-server)
       time_full_speed "kill -KILL $(get_node_pid page-server-2)"
       "$BRANCHLINE" cluster start-node page-server-2 &>/dev/null
+      ;;
+    cold-restore)
+      old_time=$(date --utc +%FT%T.%6NZ)
+      settle_storage shop
+      clear_page_server_caches shop
+      target_time=$old_time recovery_seconds=$((recovery_seconds + 55)) time_full_speed true
       ;;
     failover) time_failover ;;
     latencies)

@@ -128,6 +128,9 @@ pub struct RunArguments {
     /// Time the first correct read: a query on --read-uri that returns false until the event has undone a mistake.
     #[arg(long, value_name = "SQL", requires = "event", conflicts_with = "event_count")]
     correct_read_query: Option<String>,
+    /// Also report the time to full speed with a limit on the p99 that is this much higher, such as a few round trips.
+    #[arg(long, requires = "event", value_name = "DURATION", value_parser = parse_duration)]
+    p99_allowance: Option<Duration>,
     /// Also report the count and the p99 of each second from the event's start.
     #[arg(long, requires = "event")]
     each_second: bool,
@@ -165,6 +168,7 @@ struct EventReport {
     duration_seconds: f64,
     first_correct_read_seconds: Option<f64>,
     time_to_full_speed_seconds: Option<f64>,
+    time_to_full_speed_with_allowance_seconds: Option<f64>,
     /// Until the writes hold 90% of the control's rate, at any latency.
     time_to_full_write_rate_seconds: Option<f64>,
     /// The first `FULL_SPEED_DURATION` at full speed.
@@ -228,6 +232,9 @@ impl Display for RunReport {
             }
             if let Some(seconds) = event.time_to_full_write_rate_seconds {
                 writeln!(formatter, "  writes held 90% of their rate from {seconds:.2} s after its start")?;
+            }
+            if let Some(seconds) = event.time_to_full_speed_with_allowance_seconds {
+                writeln!(formatter, "  with the p99 allowance, reads {}", format_full_speed(Some(seconds)))?;
             }
             if event.window.reads.is_some() {
                 let reads = event.full_speed_reads.map(|reads| format!(": {reads}")).unwrap_or_default();
@@ -421,6 +428,10 @@ async fn run_once(arguments: &RunArguments, baseline_uri: Option<&str>) -> Resul
             after: WindowReport::new(&history, event.end..history.stopped_at),
             repetitions: build_repetition_reports(&history, &events, arguments.event_gap),
             time_to_full_speed_seconds: time_to_full_speed.map(|time| time.as_secs_f64()),
+            time_to_full_speed_with_allowance_seconds: arguments
+                .p99_allowance
+                .and_then(|allowance| history.measure_time_with_allowance(control.clone(), event.clone(), allowance))
+                .map(|time| time.as_secs_f64()),
             full_speed_reads: time_to_full_speed
                 .map(|time| history.summarize_reads(event.start + time..event.start + time + FULL_SPEED_DURATION)),
         }

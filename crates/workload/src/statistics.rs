@@ -185,7 +185,19 @@ impl TrafficHistory {
     /// Returns the time from `event.start` to the first instant from `event.end` on from which reads hold full speed, as
     /// `find_full_speed` defines it, or `None` if they never do.
     pub fn measure_time_to_full_speed(&self, baseline: Range<Timestamp>, event: Range<Timestamp>) -> Option<Duration> {
-        let time = find_full_speed(&self.reads, &self.summarize_reads(baseline), event.end..self.stopped_at)?;
+        self.measure_time_with_allowance(baseline, event, Duration::ZERO)
+    }
+
+    /// Like `measure_time_to_full_speed`, with a limit on the p99 that is higher by `allowance`.
+    pub(crate) fn measure_time_with_allowance(
+        &self,
+        baseline: Range<Timestamp>,
+        event: Range<Timestamp>,
+        allowance: Duration,
+    ) -> Option<Duration> {
+        let mut baseline = self.summarize_reads(baseline);
+        baseline.p99_ms += allowance.as_secs_f64() * 1000.0 / FULL_SPEED_P99_FACTOR;
+        let time = find_full_speed(&self.reads, &baseline, event.end..self.stopped_at)?;
         Some(time.get_duration_since(event.start))
     }
 
@@ -252,6 +264,17 @@ mod tests {
             Some(2_990)
         );
         assert_eq!(measure_time(build_history(|time| (time < 3_000).then_some(500))), None);
+    }
+
+    #[test]
+    fn allowance_is_added_to_twice_the_p99() {
+        let history = build_history(|time| Some(500 + 600 * (3_000..6_000).contains(&time) as i64));
+        for (allowance_micros, expected_millis) in [(90, 2_990), (110, 500)] {
+            let allowance = Duration::from_micros(allowance_micros);
+            let time =
+                history.measure_time_with_allowance(build_window(0..2_000), build_window(3_000..3_500), allowance);
+            assert_eq!(time, Some(Duration::from_millis(expected_millis)));
+        }
     }
 
     #[test]
