@@ -55,3 +55,5 @@ The guaranteed rate is the 500 MB/s that `database show` assumes. A swap's repla
 
 - The rule sees only the compute host's cores. A busy page server on another host slows a warming only through its window.
 - Give the emulator and the restored server their own cores, or use separate machines, to learn whether 97% holds there.
+- A host that is too busy to reach the guaranteed rate still mistakes that for a full link. On 4 overloaded cores, 838 MB crossed as 526 MB,
+  as with 204a753, and full speed took 4.4 s with both. From empty page servers it took 5.3 s, against 3.2 s, in one run each.
