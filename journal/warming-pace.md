@@ -53,6 +53,7 @@ The guaranteed rate is the 500 MB/s that `database show` assumes. A swap's repla
 
 ## Next steps
 
+- Measure the chosen rule on an idle machine, for restores and swaps. Only the fixed limits above were.
 - The rule sees only the compute host's cores. A busy page server on another host slows a warming only through its window.
 - Give the emulator and the restored server their own cores, or use separate machines, to learn whether 97% holds there.
 - A host that is too busy to reach the guaranteed rate still mistakes that for a full link. On 4 overloaded cores, 838 MB crossed as 526 MB,
