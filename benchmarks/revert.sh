@@ -25,6 +25,11 @@ start_writers() {
 WITH visit AS (UPDATE accounts SET visits = visits + 1 WHERE id = :id) INSERT INTO commits VALUES (now());
 SQL
   writer_pid=$!
+  # The first measurement must not overlap the logins. `kill` fails if pgbench has ended.
+  until [[ $(run_sql shop "SELECT count(*) >= 2 * $write_rate FROM commits") == t ]]; do
+    kill -0 "$writer_pid"
+    sleep 0.2
+  done
 }
 
 # Arguments are a label and a command. It also prints the writers' rate during the command.
