@@ -68,8 +68,16 @@ token's login can read those. `--rewrite-all-tables` is for users whose superuse
 - That control caught a wrong oracle: `pg_walinspect` sees no WAL from before a server's start on any branch. `pg_receivewal` does.
 - A transaction that is open at the fork leaves files that no catalog names. An empty table adopts each one, and is dropped.
 
+## Speed
+
+Nothing is tuned yet, and docs/performance.md has only a debug build's figures. Of a job's 5.5 s for 600,000 rows, the checks
+and preparation took 0.7 s, the tables 2.7 s (stock: 2.4 s), and the catalogs 2.1 s. So at that size the gap is mostly a fixed cost.
+
 ## Next steps
 
+- Measure a release build with gigabytes of masked rows, and profile a template branch's start.
+- Pace the masking. Only the backpressure of test branches limits its WAL, and production kept as little as 58% on shared cores and disk.
+- Rewrite only the catalogs that have ever had a row, in several sessions.
 - Resume a masking after a controller's failover, by storing that its first call was sent.
 - `hash` for arrays and for paths in `jsonb`, and inside expressions.
 - Publish a hot set of the masked files. A template's branches start cold, because production's hot set names dropped files.
