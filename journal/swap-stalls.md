@@ -120,3 +120,9 @@ misses slow down, are the next designs to try.
 
 sysbench had gaps of 117-242 ms in three of four swaps, although the switch held connections for only 19-38 ms. Its
 transactions have 20 round trips, and its times are the server's. We have no explanation.
+
+## 2,000 connections on separate machines
+
+On one 32-core machine, a swap with 2,000 server connections failed with "the controller did not answer", as it did with 204a753.
+We suspect the link emulator's file descriptors. Does that swap work over a real network, and what are its worst second, its control
+and its longest wait, with 2,000 and with 200 connections?

@@ -51,6 +51,11 @@ Wrong guesses:
 The guaranteed rate is the 500 MB/s that `database show` assumes. A swap's replacement follows the same rule instead of its fixed
 800 MB/s. The window requests compression only while a warming is below that rate.
 
+## Separate machines
+
+One machine cannot answer this question, because warming, the link emulator and the parent share its cores. With TLS and no standby,
+what are the parent's worst second and the time to full speed for 5,000 reads a second, with 3 GB and with 16 GB hot?
+
 ## Next steps
 
 - Measure the chosen rule on an idle machine, for restores and swaps. Only the fixed limits above were.
