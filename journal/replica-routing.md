@@ -65,15 +65,32 @@ No switch turns the wait off. To see the history checker fail, make `admit_input
 |Without the wait: `swap-server,pause-all-replay`|1,580|252, and 216 through `reads`|
 |With it: those, and `pause-agent,kill-replica,pause-replica-agent`|1,842|0|
 
-Both runs shared three cores of an overloaded machine. The first also had no commit for 120 s after a failover to a replica with paused replay. The promotion
-timed out as designed, a new server ran after 44 s, and logins then kept timing out, as did probes between healthy nodes. The load is the likely cause, but that is not proven.
+## Stalls after a failover
 
-A third run, with `--seed 2 --faults pause-replica,erase-replica-host,kill-host,kill-control-plane`, had no stale read among 6,533, but failed: the final swap, of a promoted replica,
-kept timing out in `GetStandbyStatus`. Other calls between healthy nodes timed out too, and the mean was 5 commits a second. It needs a diagnosis on quiet cores.
+Two history checks on three shared cores failed after a failover to a replica. The first guess, a fault of the promotion, was wrong for both.
+
+**Swaps timed out for two minutes** with `--seed 2 --faults pause-replica,erase-replica-host,kill-host,kill-control-plane`. The error named `GetStandbyStatus`, but the
+three replacements started 65, 44 and 20 s after their requests, when the swap's 20 s had passed. A swap read the `ComputeRecord`, listed the dependencies, published the
+hot set, and then required the record to be unchanged. Each move of an endpoint adds, retires and removes a replica, so the swap repeated its preparation until it found a gap.
+It now reads the record again after the preparation, and accepts a change of the replicas alone. A failover does too, because a conflict cost it a backoff.
+`replica_changes_do_not_starve_a_swap` reproduces this without any failover: no replacement in 45 s before the change, and 21 s for the whole case after it.
+
+**No commit for 120 s** occurred in the run without the wait. The promotion of a replica with paused replay timed out as designed, 8 s after its assignment. An ordinary start then took
+12 s, a route change fenced it as unconfirmed, and the next one took 20 s. Logins kept timing out on that server, which had never been a replica. Probes between healthy nodes had
+timed out before the fault, and etcd logged 872 slow requests. In a repetition, commits resumed within 15 s. Its nodes used 2.5 to 2.9 of the 3 cores, and PostgreSQL's
+processes, at nice 5 to 14, waited 70 to 100 times as long as they ran. So saturation is measured, but the 120 s were not reproduced.
+`failover_to_a_replica_allows_commits_and_swaps` has both kinds of failover without that load, and also passes without the change.
+
+|One run each, on three saturated cores; none had a violation|Swaps that timed out before the change|After it|
+|---|---|---|
+|`--seed 2`, with the faults above|1 of 2|2 of 3, on open transactions and slow catalogs|
+|`--seed 1 --faults swap-server,pause-all-replay`|3 of 5, all in `GetStandbyStatus` and of a server that had never been a replica|0 of 2|
 
 ## Next steps
 
 - Run `benchmarks/replicas.py` with a release build on a quiet machine, and the checker with `--replicas 2 --namespaces` and every fault. Neither has been done.
-- Keep a refusing backend, so that lag costs no login. Open a session's next backend before a voluntary move, as a swap does.
+- Keep a refusing backend, so that lag costs no login. Only then can the 1 s before a refusal shrink, because early refusals overload the other replicas.
+  Open a session's next backend before a voluntary move, as a swap does.
+- Skip a lagging replica in a failover, which saves the promotion's timeout.
 - Let a replica's host keep the local versions, so that fast restores need no separate standby.
 - Continue a `READ COMMITTED` transaction on another server after its replica's loss.

@@ -4,7 +4,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use branchline_metadata::records::{BranchRecord, ComputeRecord, ComputeSpec, ComputeState, EndpointRecord};
-use branchline_metadata::{RecordKey, Transaction};
+use branchline_metadata::{RecordKey, Transaction, Versioned};
 use branchline_rpc::Call;
 use branchline_rpc::calls::agent::StopIdleCompute;
 use branchline_types::{BranchId, ComputeId, Error, NodeName, Result, Timestamp};
@@ -129,6 +129,16 @@ pub async fn assign_compute(controller: &Controller, branch: BranchId, priority:
             .put_record(&build_assignment(controller, branch, record.postgres_directory.clone(), priority, None)?);
         controller.metadata.commit_transaction(transaction).await?;
     }
+}
+
+/// Returns the latest record if only its replicas differ from `record`, and otherwise `record`, on which a transaction then
+/// conflicts. Call it after slow checks of the primary, because replicas can change more often than those complete.
+pub async fn reload_replicas(
+    controller: &Controller,
+    record: &Versioned<ComputeRecord>,
+) -> Result<Versioned<ComputeRecord>> {
+    let latest = controller.metadata.get_record::<ComputeRecord>(&record.branch).await?;
+    Ok(latest.filter(|latest| latest.with_replicas([]) == record.with_replicas([])).unwrap_or_else(|| record.clone()))
 }
 
 /// Waits until the branch's current server, or one that replaces it, is running and satisfies `is_ready`.

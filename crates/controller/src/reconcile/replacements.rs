@@ -7,6 +7,7 @@ use branchline_metadata::{Transaction, Versioned};
 use branchline_types::{ComputeId, Error, Result};
 use parking_lot::Mutex;
 
+use crate::computes::reload_replicas;
 use crate::controller::Controller;
 use crate::liveness::{Lease, Liveness, LossCause, MoveLimits};
 use crate::observer::{assess_server, compare_hosts, fetch_lease};
@@ -73,6 +74,8 @@ pub async fn replace_lost_server(
         }
     }
     let hosts = hosts.as_deref();
+    // The same loss makes replicas move, and a conflict with that would cost this branch a backoff.
+    let current = &reload_replicas(controller, current).await?;
     let primary = {
         let mut limits = limits.lock();
         if !may_move(&limits, cause) {

@@ -168,17 +168,20 @@ async fn build_assignment(
     {
         return Ok((Transaction::new().require_unchanged(&current), (other.spec.id, SwapPlan::Switch)));
     }
-    let (current, is_serving) = wait_for_swappable_server(controller, branch, options.force, deadline).await?;
-    let branch_record = names::get_live_branch(controller, branch).await?;
+    let (mut current, is_serving) = wait_for_swappable_server(controller, branch, options.force, deadline).await?;
+    let mut branch_record = names::get_live_branch(controller, branch).await?;
     let standby = current.as_ref().and_then(|current| find_usable_standby(controller, current));
     let old = current.as_ref().map(|current| current.get_primary());
     let spec = choose_spec(controller, &branch_record, old, standby, is_serving, options).await?;
     let mut id = spec.id;
     let node = spec.node.clone();
     let (transaction, plan) = match &current {
-        Some(current) if is_serving => {
-            prepare_primary(controller, current).await;
-            let record = set_replacement(controller, current, spec, cause, INITIAL_PROGRESS);
+        Some(checked) if is_serving => {
+            prepare_primary(controller, checked).await;
+            // The preparation can take seconds, and each move of an endpoint writes both records. `spec` depends on neither change.
+            branch_record = names::get_live_branch(controller, branch).await?;
+            let latest = computes::reload_replicas(controller, checked).await?;
+            let record = set_replacement(controller, current.insert(latest), spec, cause, INITIAL_PROGRESS);
             (Transaction::new().put_record(&record), SwapPlan::Switch)
         }
         Some(current) => {
