@@ -117,6 +117,6 @@ steps are a release build on a quiet machine, a higher priority for the walrecei
 - A request waits for all earlier WAL, also that of tables that it does not read. One bulk update therefore delays all reads.
 - Replay is one process, and loads every page that the WAL touches.
 - A report that keeps a pin on a page that the primary prunes is cancelled, as on a stock standby.
-- Sequences could be read if the read index carried their positions. That would allow `pg_dump`.
+- Sequences could be read if the read index carried their positions. `pg_dump` gets the logged position, which a crash would also leave.
 - A replica with an archiver reserves no timeline, so its promotion is an ordinary start. A replica's host keeps no local versions for restores.
 - The gains of pushed WAL, overlapping rounds and admission by the startup process are calculated, not measured one by one.

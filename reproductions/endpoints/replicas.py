@@ -2,6 +2,7 @@
 
 import collections
 import itertools
+import re
 import signal
 import time
 
@@ -34,6 +35,7 @@ from reproductions.support.databases import CLUSTER_FLAGS
 from reproductions.support.disasters import lose_and_restore_etcd
 from reproductions.support.nodes import pause_processes
 from reproductions.support.sessions import Database, get_process_title
+from reproductions.support.stock import require_program
 
 CREATE_COUNTER = "CREATE TABLE counter AS SELECT 0 AS value"
 # pg_is_in_recovery() is true on every read-only endpoint.
@@ -224,6 +226,90 @@ def check_lost_and_lagging_replicas_cost_no_answer(context):
     cluster.kill_node(primary["node"])
     assert_true(cluster.wait_for_compute("shop", primary["pid"])["pid"] in pids, "no replica was promoted")
     traffic.assert_spread("after a failover", 2)
+
+
+@define_case(timeout_seconds=300)
+def check_replica_changes_do_not_starve_a_swap(context):
+    """Trigger: an endpoint with a replica keeps moving while the swap waits 8 s for the catalogs of a locked database."""
+    database, _ = start_database(context, 1)
+    cluster = database.cluster
+    cluster.require_command("branch", "create", "shop/other")
+    locker = context.open_connection(database.writes_uri)
+    for statement in ("CREATE DATABASE locked", "BEGIN", "ALTER DATABASE locked RENAME TO renamed"):
+        run_statement(locker, statement)
+    swap = start_thread(cluster.run_command, "swap", "shop")
+    branch_names = itertools.cycle(["other", "main"])
+
+    def move_endpoint_and_find_replacement():
+        cluster.require_command("endpoint", "set", "shop", "reports", "--branch", next(branch_names))
+
+        def has_replacement():
+            return any(server["role"] == "replacement" for server in cluster.require_command("server", "list", "shop"))
+
+        return wait_until(has_replacement, 1)
+
+    assert_true(wait_until(move_endpoint_and_find_replacement, 45), "the swap assigned no replacement")
+    run_statement(locker, "ROLLBACK")
+    assert_equal(f"exit code of {swap.result(120)}", swap.result().exit_code, 0)
+
+
+@define_case(timeout_seconds=400)
+def check_failover_to_a_replica_allows_commits_and_swaps(context):
+    """The first failover promotes a replica. The second finds only replicas whose replay hangs."""
+    database, uri = start_database(context, 2, "--compute-agents=4")
+    cluster = database.cluster
+
+    def are_replicas_serving():
+        return [replica["state"] for replica in get_endpoints(cluster)["reports"]["replicas"]] == ["serving"] * 2
+
+    for value, is_replay_paused in enumerate([False, True], 1):
+        replicas, primary = list_replicas(cluster), cluster.get_compute("shop")
+        processes = [process for replica in replicas for process in cluster.list_server_processes(replica)]
+        startup_processes = [process for process in processes if "startup" in get_process_title(process)]
+        with pause_processes(startup_processes if is_replay_paused else []):
+            run_query(database.writes_uri, f"UPDATE counter SET value = {-value}")
+            cluster.kill_node(primary["node"])
+            successor = cluster.wait_for_compute("shop", primary["pid"])
+            is_promoted = successor["pid"] in {replica["pid"] for replica in replicas}
+            assert_equal(f"promotion with {is_replay_paused=}", is_promoted, not is_replay_paused)
+            run_query(database.writes_uri, "UPDATE counter SET value = -value")
+        cluster.require_command("swap", "shop")
+        assert_true(wait_until(are_replicas_serving, 60), f"replicas do not serve with {is_replay_paused=}")
+        assert_equal(f"counter with {is_replay_paused=}", run_query(uri, "TABLE counter"), [(value,)])
+
+
+@define_case(timeout_seconds=200)
+def check_replica_refuses_writes_like_the_primary_and_allows_dumps(context):
+    """The oracle is the endpoint reads, which has no replica."""
+    database, uri = start_database(context, 1)
+    run_query(
+        database.writes_uri,
+        "CREATE TABLE items (id serial); CREATE UNLOGGED TABLE scratch (id serial)",
+        "INSERT INTO items SELECT FROM generate_series(1, 40)",
+    )
+    connections = [context.open_connection(item) for item in (uri, database.cluster.get_uri("shop", "reads"))]
+    write = "UPDATE counter SET value = 1"
+    for statements, expected_sqlstate in [
+        ([write], "25006"),
+        (["BEGIN READ WRITE", "TABLE counter", write], "25006"),
+        ([f"BEGIN READ WRITE; {write}; COMMIT"], "25006"),
+        (["START TRANSACTION ISOLATION LEVEL REPEATABLE READ, READ WRITE", "SELECT nextval('items_id_seq')"], "25006"),
+        (["BEGIN", "SET TRANSACTION READ WRITE", "CREATE TEMPORARY TABLE other ()"], "25006"),
+        (["BEGIN", "SET transaction_read_only = off", "COMMIT AND CHAIN", "TABLE counter FOR UPDATE"], "25006"),
+        ([f"DO $$ BEGIN COMMIT; SET TRANSACTION READ WRITE; {write}; END $$"], "25006"),
+        (["BEGIN", "TABLE counter", "SET TRANSACTION READ WRITE"], "25001"),
+        (["BEGIN", "SAVEPOINT first", "SET TRANSACTION READ WRITE"], "25001"),
+        (["SET SESSION CHARACTERISTICS AS TRANSACTION READ WRITE", write], "25006"),
+    ]:
+        for connection, is_replica in zip(connections, [True, False], strict=True):
+            assert_equal("role", run_statement(connection, IDENTIFY_SERVER)[0][0], is_replica)
+            sqlstates = [getattr(try_statement(connection, statement), "sqlstate", None) for statement in statements]
+            expected = [None] * (len(statements) - 1) + [expected_sqlstate]
+            assert_equal(f"SQLSTATEs of {statements} with {is_replica=}", sqlstates, expected)
+            run_statement(connection, "ROLLBACK")
+
+    position = re.search(r"setval\('public.items_id_seq', (\d+), true\)", require_program("pg_dump", uri))
+    assert_true(position and 40 <= int(position[1]) <= 40 + 32, f"position={position}")
 
 
 @define_case(timeout_seconds=200)

@@ -336,6 +336,7 @@ declare_postgres_interface! {
         ATTRIBUTE_SIZE = "sizeof(FormData_pg_attribute)";
         ATTRIBUTE_TYPE_OFFSET = "offsetof(FormData_pg_attribute, atttypid)";
         AWAITED_XID_OFFSET = "offsetof(LOCALLOCK, tag.lock.locktag_field1)";
+        BOOLEAN_CHECK_HOOK_OFFSET = "offsetof(struct config_bool, check_hook)";
         BOOLEAN_SHOW_HOOK_OFFSET = "offsetof(struct config_bool, show_hook)";
         BUFFER_STATE_OFFSET = "offsetof(BufferDesc, state.value)";
         BUFFER_TAG_OFFSET = "offsetof(BufferDesc, tag)";
@@ -601,6 +602,7 @@ declare_postgres_interface! {
         fn ExecutorEnd_hook_type(query: *mut QueryDesc);
         fn ExecutorStart_hook_type(query: *mut QueryDesc, flags: c_int);
         fn FlushMethod() -> c_int;
+        fn GucBoolCheckHook(value: *mut bool, extra: *mut *mut c_void, source: GucSource) -> bool;
         fn GucShowHook() -> *const c_char;
         fn GucStringAssignHook(value: *const c_char, extra: *mut c_void);
         fn GucStringCheckHook(value: *mut *mut c_char, extra: *mut *mut c_void, source: GucSource) -> bool;
@@ -925,6 +927,7 @@ declare_postgres_interface! {
         fn btendscan(scan: *mut IndexScanDescData);
         fn btgettuple(scan: *mut IndexScanDescData, direction: ScanDirection) -> bool;
         fn check_synchronous_standby_names(value: *mut *mut c_char, extra: *mut *mut c_void, source: GucSource) -> bool;
+        fn check_transaction_read_only(value: *mut bool, extra: *mut *mut c_void, source: GucSource) -> bool;
         fn cstring_to_text(value: *const c_char) -> *mut text;
         fn die(signal: c_int);
         fn disable_timeout(timeout: TimeoutId, must_keep_indicator: bool);

@@ -282,6 +282,7 @@ pub const ACCESS_METHOD_SIZE: usize = 360;
 pub const ATTRIBUTE_SIZE: usize = 100;
 pub const ATTRIBUTE_TYPE_OFFSET: usize = 68;
 pub const AWAITED_XID_OFFSET: usize = 0;
+pub const BOOLEAN_CHECK_HOOK_OFFSET: usize = 160;
 pub const BOOLEAN_SHOW_HOOK_OFFSET: usize = 176;
 pub const BUFFER_STATE_OFFSET: usize = 24;
 pub const BUFFER_TAG_OFFSET: usize = 0;

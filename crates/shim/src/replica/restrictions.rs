@@ -2,13 +2,15 @@
 
 #![allow(unsafe_code)]
 
+use std::ffi::c_void;
+
 use branchline_types::Result;
 
 use crate::errors::{FEATURE_NOT_SUPPORTED, OBJECT_NOT_IN_PREREQUISITE_STATE, READ_ONLY_SQL_TRANSACTION, raise_error};
 use crate::interception::builtins::intercept_builtins;
 use crate::interception::{Call, Interception, define_interceptions};
 use crate::postgres::sys::{self, ErrorData};
-use crate::postgres::{allocate_text, borrow_text, read_global};
+use crate::postgres::{allocate_text, borrow_text, is_in_recovery, read_global};
 use crate::route::get_endpoint;
 use crate::server::get_server;
 
@@ -16,11 +18,35 @@ use crate::server::get_server;
 const SEQUENCE_READ: &str = "read the position of a sequence";
 const HINT: &str = "Use an endpoint without replicas.";
 
-static BUILTINS: &[Interception] =
-    define_interceptions!(read_sequence => [pg_sequence_last_value, pg_get_sequence_data]);
+/// `pg_get_sequence_data` stays allowed. Only `pg_dump` calls it, and needs a position that no committed value exceeds.
+static BUILTINS: &[Interception] = define_interceptions!(read_sequence => [pg_sequence_last_value]);
 
 pub fn install_hooks() -> Result<()> {
-    if get_server().is_replica() { intercept_builtins(BUILTINS) } else { Ok(()) }
+    if !get_server().is_replica() {
+        return Ok(());
+    }
+    // SAFETY: the postmaster has one thread, and the setting is a Boolean.
+    unsafe {
+        let setting = sys::find_option(c"transaction_read_only".as_ptr(), false, false, sys::FATAL);
+        setting.byte_add(sys::BOOLEAN_CHECK_HOOK_OFFSET).cast::<sys::GucBoolCheckHook>().write(Some(check_access_mode));
+    }
+    intercept_builtins(BUILTINS)
+}
+
+/// A hot standby refuses `READ WRITE` with 0A000. Here the transaction stays read-only instead, so its first write fails with
+/// 25006, as it does when the primary serves the endpoint.
+unsafe extern "C" fn check_access_mode(
+    is_read_only: *mut bool,
+    extra: *mut *mut c_void,
+    source: sys::GucSource,
+) -> bool {
+    // SAFETY: a check hook may change the new value. A transaction implies that shared memory exists.
+    unsafe {
+        let is_mode_mutable =
+            sys::IsTransactionState() && sys::GetCurrentTransactionNestLevel() == 1 && !sys::FirstSnapshotSet;
+        *is_read_only |= is_mode_mutable && is_in_recovery();
+        sys::check_transaction_read_only(is_read_only, extra, source)
+    }
 }
 
 /// Raises an error on a replica.
