@@ -396,3 +396,21 @@ def check_created_endpoints_work_with_other_commands(context):
     lose_and_restore_etcd(cluster)
     assert_true(wait_until(lambda: try_query(uri, read_state) == [(True, 1)], 60), "no replica after the loss of etcd")
     assert_equal("passwords of a rejected role", list_accepted_passwords(uri, "first"), [])
+
+
+@define_case(timeout_seconds=200)
+def check_balancing_keeps_a_session_whose_password_has_changed(context):
+    database, uri = start_database(context, 0)
+    run_query(database.writes_uri, "CREATE ROLE dispatch SUPERUSER LOGIN PASSWORD 'first'")
+    connection = context.open_connection(replace_login(uri, "dispatch", "first"))
+    movable_connection = context.open_connection(uri)
+    expected_server = run_statement(connection, IDENTIFY_SERVER)
+    run_query(database.writes_uri, "ALTER ROLE dispatch PASSWORD 'second'")
+    for replica_count in (1, 2):
+        database.cluster.require_command("endpoint", "update", "shop", "reports", "--replicas", replica_count)
+        has_moved = wait_until(lambda: run_statement(movable_connection, IDENTIFY_SERVER)[0][0], 60)
+        assert_true(has_moved, "movable_connection stayed on the primary")
+        assert_equal(f"server with {replica_count=}", try_statement(connection, IDENTIFY_SERVER), expected_server)
+    assert_equal("accepted passwords", list_accepted_passwords(uri, "first", "second"), ["second"])
+    database.cluster.require_command("swap", "shop", "--force")
+    assert_true(isinstance(try_statement(connection, "TABLE counter"), QueryFailure), "a replaced server answered")

@@ -46,6 +46,8 @@ pub struct Session<'a> {
     replaced_deadline: Option<Instant>,
     /// Where in the client's stream the last request starts that a lost replica left unanswered.
     lost_request_position: Option<u64>,
+    /// Another server of the endpoint has refused the session, as after a change of its role's password.
+    was_balancing_refused: bool,
 }
 
 /// What a session keeps of the backend that it leaves.
@@ -95,6 +97,7 @@ impl<'a> Session<'a> {
             unreported_requests: Messages::default(),
             replaced_deadline: None,
             lost_request_position: None,
+            was_balancing_refused: false,
         }
     }
 

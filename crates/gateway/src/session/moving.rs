@@ -167,7 +167,9 @@ impl Session<'_> {
             Err(error) if error.is_transient() || error.has_code(sqlstate::TOO_MANY_CONNECTIONS) => {
                 return Ok(Err(error));
             }
-            Err(error) => return Err(self.report_refusal(&error)),
+            Err(error) => {
+                return self.cancel_balancing(departure, target).map(Ok).ok_or_else(|| self.report_refusal(&error));
+            }
         };
         self.check_movable(departure, Some(target))?;
         let backend = self.complete_move(departure, arrival).await?;

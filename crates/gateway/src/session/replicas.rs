@@ -3,7 +3,7 @@
 use super::{Departure, Session};
 use crate::backend::Backend;
 use crate::control::SwapState;
-use crate::directory::SessionRoute;
+use crate::directory::{SessionRoute, Target};
 use crate::protocol::{SqlError, SqlResult, sqlstate};
 use crate::relay::build_refusal_error;
 
@@ -23,8 +23,18 @@ impl Session<'_> {
         if target.is_read_only() {
             let is_swapping = || swap.generation != 0 || self.gateway.is_replaced(target);
             let is_reader = !target.is_replica && !self.relay.tracker.is_idle() && is_swapping();
-            self.handle.route.set_pinned(is_reader || state.blocking_reason.is_some() || state.is_listening());
+            let is_unmovable = self.was_balancing_refused || state.blocking_reason.is_some() || state.is_listening();
+            self.handle.route.set_pinned(is_reader || is_unmovable);
         }
+    }
+
+    /// Returns the session's previous backend after `target` has refused a move that may only have balanced the load.
+    /// The session is pinned from then on, so any further move is mandatory.
+    pub(super) fn cancel_balancing(&mut self, departure: &mut Departure, target: &Target) -> Option<Backend> {
+        let is_balancing = (target.is_replica || departure.target.is_replica)
+            && target.endpoint == departure.target.endpoint
+            && !std::mem::replace(&mut self.was_balancing_refused, true);
+        departure.backend.take_if(|_| is_balancing)
     }
 
     /// Tells whether the backend's replica is unreachable, and the session loses nothing by leaving it in mid-request.
