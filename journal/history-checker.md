@@ -465,3 +465,20 @@ development build of d01cd967, and the others an optimized build from shortly be
 |Checker, 14|17 rounds: pauses, erased log disks, killed page servers|179,969|7,079|129|4|
 |Recorder, 2; three databases|11 kills, 7 partitions, 4 erasures, 3 pauses|267,114|1,497|47|9, and 21 forced|
 |Recorder, 3; four with 16 MB caches|4 erasures, 3 lost tails, 2 pauses, a partition|101,938|2,046|20|17 forced|
+
+## The check after replicas and warmed plans
+
+A model that wrote none of the code ran a release build of d4f028b7, on a machine at a load average of 150 to 350. No run had a
+violation, and none came near 12,000 commits a second. There were no partitions or disk faults other than one erasure.
+
+|Tool, cores|Faults|Commits|Writes a second|Branches read|Swaps|
+|---|---|---|---|---|---|
+|`bench run`, 16; 12,000 offered|Kills of a log server, a page server and the postmaster; a paused log server|63,812|1,566 before the faults, 1,365 during them|0|1|
+|The same with TLS, 4|The same|34,245|1,455 and 1,039|6, with `bench verify --at`|1|
+|Checker, 16; seed 4401, 160 writers and 16 of hot rows|9, with a lost tail and an overloaded host|32,082, and 2,400 of hot rows|Mean 269, peak 1,265|151|3|
+|Checker, 4; seed 4402, with TLS, replicas and a slot|10, with two overloads of the host|6,463|Mean 39, peak 165|152|6|
+
+In three alternating runs on the same 4 contended cores, 204a753 reached 6,886–7,350 TPS, and d4f028b7 1,364–1,775. One run of a build
+from before replicas reached 988. The probable cause is [CPU shares](cpu-shares.md): each backend of 204a753 is an autogroup, while now
+they all share their agent's, and got 0.47 cores against the other load. No run isolated that. Compare these builds, and repeat the check at
+12,000 TPS, on an idle machine.
