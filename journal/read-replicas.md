@@ -104,7 +104,8 @@ TLS, 2,000 checked reads a second and 4 s each, alternately, on 16 cores of a ma
 |6,000|1.4, 1.2, 1.4|10.1, 1.9, 10.7|16, 15, 14|46, 51, 140|
 
 A request needs four wakeups for its index, and the WAL five before it is replayed, so scheduling delays add up. That cause is not proven. The next
-steps are a release build on a quiet machine, a higher priority for the walreceiver and the startup process, and a feed that writes the WAL files itself.
+steps are a higher priority for the walreceiver and the startup process, and a feed that writes the WAL files itself.
+[A release build on a quiet machine](replica-routing.md#a-release-build-on-a-quiet-machine) also misses the target.
 
 ## Wrong guesses
 

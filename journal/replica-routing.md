@@ -86,9 +86,30 @@ processes, at nice 5 to 14, waited 70 to 100 times as long as they ran. So satur
 |`--seed 2`, with the faults above|1 of 2|2 of 3, on open transactions and slow catalogs|
 |`--seed 1 --faults swap-server,pause-all-replay`|3 of 5, all in `GetStandbyStatus` and of a server that had never been a replica|0 of 2|
 
+## A release build on a quiet machine
+
+The first runs used a test build at a load average of 200-400, where four replicas served 0.42 and 0.19 of stock's reads. The build and the load do not explain that gap:
+cf68c812 misses every target but the creation's on 32 quiet cores. These are three runs beside 12,000 write TPS, with one core for each replica ([method and all figures](../docs/performance.md#read-replicas)).
+
+|Measure|Runs|Target|
+|---|---|---|
+|A replica's latency above the primary's, p50|2.6, 2.2, 2.4 ms|A round trip plus 0.5 ms; missed|
+|The same at p99|36, 13, 16 ms|A round trip plus 3 ms; missed|
+|Reads of one replica, relative to one stock standby|0.29, 0.32, 0.25||
+|Reads of four, relative to one|1.8, 2.3, 2.1|3.6; missed, also by stock at 2.7–3.5|
+|Reads of four, relative to stock|0.15, 0.24, 0.20|0.9; missed|
+|Peak write TPS with four, relative to none|0.95, 0.86, 0.92|0.97; missed|
+|From creation to the first read|0.50, 0.40, 0.45 s|2 s; met|
+|Worst second of reads through a swap|51%, 86%, 81%|95%; missed|
+|The same through the loss of a replica's agent|39%, 34%, 34%|90%; missed|
+
+No client saw an error through either event. The loss's control was already 58%, 71% and 40%, so reads at 60% load were unsteady without a fault, and that row does not isolate the loss.
+That control follows the peak of writes. Nothing was profiled, and each measurement lasted only 5 s.
+
 ## Next steps
 
-- Run `benchmarks/replicas.py` with a release build on a quiet machine, and the checker with `--replicas 2 --namespaces` and every fault. Neither has been done.
+- Profile a replica's core beside 12,000 write TPS, and find why the control before a loss is low.
+- Run the checker with `--replicas 2 --namespaces` and every fault. That has not been done.
 - Keep a refusing backend, so that lag costs no login. Only then can the 1 s before a refusal shrink, because early refusals overload the other replicas.
   Open a session's next backend before a voluntary move, as a swap does.
 - Skip a lagging replica in a failover, which saves the promotion's timeout.

@@ -114,3 +114,24 @@ pages are still fetched singly, and reading does not overlap writing.
 
 The tracker equals a simulated heap for 300 seeds. On a cluster, 45 further seeds of `random_reversals_match_model` gave 1,284 clean rows, 225 merged
 ones and 490 conflicts, each as its model predicts.
+
+## Before and after d4f028b7
+
+That commit prefetches the pages, reads versions with TID scans, reads the WAL in parallel, maps the spool, caches table definitions between batches, and omits the last
+WAL pass. **These runs measure those changes together,** so the gain of each is unknown. Release builds of its parent cc4c36cb and of cf68c812 ran
+[the same script](../docs/performance.md#reversals) alternately on a quiet machine, beside 12,000 TPS. cf68c812 also has two changes to warming, 00d65c6c and 57f0dc76.
+
+|Reversal of|cc4c36cb, s|cf68c812, s|Ratio of the medians|
+|---|---|---|---|
+|10,000 scattered rows after the load, dry run|26.31, 29.52, 30.50|26.32, 26.45, 26.66|0.90, inside the old range|
+|The same mistake, applied|3.75, 3.90, 5.01|5.10, 5.56, 5.74|**1.43, slower**|
+|300,000 updated rows|10.06, 11.02, 11.46|7.21, 7.38, 7.67|0.67|
+|300,000 deleted rows|8.11, 7.74, 8.60|6.47, 6.94, 6.54|0.81|
+|300,000 updated rows, `--batched --jobs 8`|12.42, 11.56, 12.39|8.87, 8.30, 8.54|0.69|
+|10,000 scattered rows, then 500 MB of WAL|4.52, 4.50, 4.19|2.27, 2.27, 2.12|0.50|
+
+Every checksum matched. The virtual CPUs waited 69 s in total for their host in the third old run, and 2–14 s in the other runs.
+
+- The first case did not gain, and its applied reversal regressed. It was not profiled. It starts seconds after the load, and its reversal also scans the WAL of the dry run's 26 s.
+  The same mistake takes 2.1–2.3 s as the last case. Next, profile the dry run, and repeat the case after `settle_storage`.
+- During the reversal of the large update, the writers reached 9,345–10,353 TPS before and 8,596–8,950 after, over a shorter time. During the mistake itself they reached 5,095–5,656.
