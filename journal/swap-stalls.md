@@ -126,3 +126,20 @@ transactions have 20 round trips, and its times are the server's. We have no exp
 On one 32-core machine, a swap with 2,000 server connections failed with "the controller did not answer", as it did with 204a753.
 We suspect the link emulator's file descriptors. Does that swap work over a real network, and what are its worst second, its control
 and its longest wait, with 2,000 and with 200 connections?
+
+It works. We ran d4f028b, which predates the cheaper plan check of 00d65c6, on [15 machines](warming-pace.md#separate-machines) with TLS,
+round trips of 1.2–1.4 ms and a limit of 20,000 descriptors for each process. Writers offered 4,000 TPS through one gateway, on a load of 50 MB with a 2 GB cache.
+That result is consistent with the suspicion of the emulator, but does not prove it.
+
+|Ten swaps each|2,000 connections, 3 s apart|200 connections, 2 s apart|
+|---|---|---|
+|Worst second, %|95.8, 95.3, 97.2, 97.3, 96.2, 96.9, 95.9, 97.0, 97.0, 96.6|97.7, 95.7, 94.3, 94.8, 92.5, 93.1, 92.5, 95.1, 91.8, 95.6|
+|Its control, %|98.9, over 15 s|97.2, over 10 s|
+|Longest wait that `swap` reported, ms|81, 80, 50, 61, 186, 75, 75, 53, 65, 64|36, 37, 23, 21, 43, 32, 26, 39, 18, 35|
+|Longest gap, ms|23, 42, 17, 20, 25, 27, 28, 23, 17, 20|24, 39, 40, 24, 26, 49, 26, 23, 34, 21|
+|Whole swap, s|9.4, 9.9, 7.2, 7.7, 8.0, 7.9, 7.4, 7.8, 7.9, 8.2|4.4, 2.6, 2.7, 2.6, 2.7, 2.6, 2.8, 2.6, 3.0, 2.7|
+|p99 in the control; between swaps, ms|9; 9–15|10; 23–80|
+|Orders verified; errors; disconnects|529,817; 0; 0|250,770; 0; 0|
+
+The series with 200 connections was worse, and slow between its swaps too. It ran four minutes later on the same database. We did not find the
+cause, and did not alternate the series, so they do not show the effect of the connection count.

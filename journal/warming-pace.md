@@ -56,10 +56,40 @@ The guaranteed rate is the 500 MB/s that `database show` assumes. A swap's repla
 One machine cannot answer this question, because warming, the link emulator and the parent share its cores. With TLS and no standby,
 what are the parent's worst second and the time to full speed for 5,000 reads a second, with 3 GB and with 16 GB hot?
 
+We ran d4f028b, **which predates the rule above**, on 15 AMD EPYC virtual machines: two compute hosts and a client with 8 cores; four page
+servers, three log servers and a gateway with 4; three MinIO servers and one host for etcd and the controller with 2. Idle round trips took
+1.2–1.4 ms, and chrony synchronized the clocks. Traffic passes through tunnels that use the machines' own cores, and speeds vary over minutes.
+Page servers had 4 GB of memory cache and 14 GB of disk cache.
+
+The database had 17 GB of orders and 4 shards, with 128 writers and 96 readers. Targets were 5 s old, and controls lasted 10 s. The hot sets
+came from a 22 GB cache with `--read-size 16000MB`, and a 4 GB cache with `3000MB`. The readers' orders and lines were 11 and 2.1 GB of them.
+
+Controls of 5 s selected the write rate. With 16 GB, 3,000 and 6,000 TPS held (worst seconds of 98.8 and 97.2%), and 8,000 gave 7,689.
+With 3 GB, on the other host, 7,000 gave 6,101. We then used 5,000, and did not try 6,000.
+
+|Hot set, GB|TPS|Parent's worst second, %|Its control, %|Full speed, s|First whole second from which reads hold 90%|Reads' worst second, %|Control's read p99, ms|`restore`, s|Load, s|Received, GB|
+|---|---|---|---|---|---|---|---|---|---|---|
+|16.1|6,000|94.8|95.8|17.51|4|33.8|18.7|1.16|51.6|10.3|
+|||97.2|97.8|20.90|3|41.5|14.2|0.56|47.3|10.4|
+|||97.9|96.5|10.59|9|20.4|20.7|0.78|37.4|10.8|
+|3|5,000|96.3|96.0|3.62|2|47.9|23.6|0.69|4.4|1.8|
+|||98.4|97.3|3.42|2|56.9|14.3|0.57|4.2|1.9|
+|||98.8|98.7|3.78|2|53.8|12.9|0.56|4.0|1.8|
+
+- **The parent's dip is gone:** its worst second is at most one point under its control's. It also loses its readers in a restore.
+- **Full speed misses 2 s at both sizes.** That build lacks `--p99-allowance`, so these times use twice the control's p99, and are upper
+  bounds of those with an allowance. From 2 to 3 s, the p99 was 77, 64 and 71 ms with 16 GB, and 85, 65 and 44 ms with 3 GB. Each also
+  exceeds its limit with five round trips added.
+- **The restored host spends its cores in the kernel.** Early in the first 16 GB restore, 4.8 of 8 cores were there, and 0.9 idle. In the second 3 GB
+  restore, 3.8 and 1.1 were. We took no profile.
+
+No client saw an error, a disconnect or a wrong answer. `bench verify` found the last run's 177,814 orders on `main`. The other runs' orders and
+the restored branches were not verified.
+
 ## Next steps
 
 - Measure the chosen rule on an idle machine, for restores and swaps. Only the fixed limits above were.
 - The rule sees only the compute host's cores. A busy page server on another host slows a warming only through its window.
-- Give the emulator and the restored server their own cores, or use separate machines, to learn whether 97% holds there.
+- Profile the restored host's kernel time on separate machines, and repeat those runs with the chosen rule and `--p99-allowance`.
 - A host that is too busy to reach the guaranteed rate still mistakes that for a full link. On 4 overloaded cores, 838 MB crossed as 526 MB,
   as with 204a753, and full speed took 4.4 s with both. From empty page servers it took 5.3 s, against 3.2 s, in one run each.
