@@ -89,4 +89,8 @@ objects back gives one complete bucket.
 **Cost.** One etcd read every 5 s on each storage node and controller. A cluster that uploads adds one write and three object requests in that time. A deleted token
 stops uploads until an operator stores it again, as with `cluster-id`.
 
+**A write without a reply.** A starting node at first kept one path for all its attempts. If etcd had applied a write whose reply was lost, another node
+could replace that token and delete its object, while the next attempt made it the token again. Every node then refused the bucket. Each path is now written
+to etcd at most once. A new path for every attempt was rejected: a refused node would leave two objects a second.
+
 **Tests.** Both cases of `reproductions/metadata/bucket_token.py` fail on 31188e2.

@@ -1,6 +1,11 @@
 """Among copies of the bucket at one address, a cluster uses only the one with its token, and needs no majority for that."""
 
 import re
+import socket
+import threading
+from concurrent.futures import Future
+from contextlib import suppress
+from urllib.request import urlopen
 
 from reproductions.harness import (
     FIRST_PROXY_PORT,
@@ -12,6 +17,7 @@ from reproductions.harness import (
     require_condition,
     require_equal,
     run_query,
+    start_thread,
     wait_until,
 )
 from reproductions.metadata.identity import (
@@ -25,7 +31,8 @@ from reproductions.metadata.identity import (
 )
 from reproductions.support.databases import COUNT_ORDERS, FAST_ARCHIVING, INSERT_ORDERS, start_database, wait_for_query
 from reproductions.support.disasters import kill_nodes_together
-from reproductions.support.nodes import replace_configuration
+from reproductions.support.nodes import replace_configuration, restart_nodes
+from reproductions.support.s3_proxy import S3Proxy, start_s3_proxy
 
 
 @define_case(timeout_seconds=300)
@@ -93,3 +100,78 @@ def check_storage_nodes_restart_and_upload_with_one_of_two_controllers(context):
     tokens = find_paths(bucket, "*/bucket-checks/*")
     cluster.create_database("other")
     assert_true(wait_until(lambda: not all(path.exists() for path in tokens), 60), "no upload has replaced the token")
+
+
+def start_token_write_proxy(context, etcd_port):
+    """Return a Future of the first token that is written to etcd. That connection receives no further reply."""
+    listener, token_path = context.enter_context(socket.create_server(("127.0.0.1", FIRST_PROXY_PORT))), Future()
+
+    def copy_bytes(source, destination, is_muted, is_request):
+        destination.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        with suppress(OSError):
+            while data := source.recv(1 << 16):
+                if is_request and not token_path.done() and (match := re.search(rb"bucket-checks/[0-9a-f]{32}", data)):
+                    is_muted.set()
+                    token_path.set_result(match[0].decode())
+                if is_request or not is_muted.is_set():
+                    destination.sendall(data)
+
+    def accept_connections():
+        while True:
+            client, server = listener.accept()[0], socket.create_connection(("127.0.0.1", etcd_port))
+            is_muted = threading.Event()
+            start_thread(copy_bytes, client, server, is_muted, is_request=True)
+            start_thread(copy_bytes, server, client, is_muted, is_request=False)
+
+    start_thread(accept_connections)
+    return token_path
+
+
+def wait_for_verified_bucket(cluster, name):
+    def is_verified():
+        with urlopen(f"http://127.0.0.1:{cluster.nodes[name]['control_port']}/metrics", timeout=20) as response:
+            return b"\nbranchline_bucket_unverified 0" in response.read()
+
+    assert_true(wait_until(is_verified, 40), f"{name} has not verified its bucket")
+
+
+@define_case(timeout_seconds=200)
+def check_token_write_without_reply_does_not_stop_uploads(context):
+    """etcd applies the controller's token, but its reply is lost. A page server replaces and deletes that token.
+
+    Trigger: the deletion follows the controller's next attempt. Control: the deletion is not delayed.
+    """
+    cluster = context.start_cluster("--object-latency", "none", "--page-servers", 2)
+    for name in cluster.list_nodes("controller", "log-server", "page-server"):
+        wait_for_verified_bucket(cluster, name)
+    bucket = cluster.get_data_directory("object-store-1") / "objects"
+    etcd_port = cluster.nodes["etcd-1"]["control_port"]
+    token_path, deletion_proxy = start_token_write_proxy(context, etcd_port), start_s3_proxy(context, cluster, [])
+    retry_proxy = S3Proxy(FIRST_PROXY_PORT + 1, deletion_proxy.target_port)
+    has_deletion, may_delete = threading.Event(), threading.Event()
+
+    def delay_retry(method, path):
+        if method == "PUT" and "bucket-checks" in path and token_path.done():
+            has_deletion.wait(60)
+
+    def delay_deletion(method, path, body):
+        if token_path.result().encode() in body or (method == "DELETE" and token_path.result() in path):
+            has_deletion.set()
+            may_delete.wait(60 * context.should_inject_fault)
+        return body
+
+    retry_proxy.replace_response, deletion_proxy.modify_request_body = delay_retry, delay_deletion
+    retry_proxy.start_serving(context)
+    configuration = replace_configuration(cluster, f"127.0.0.1:{etcd_port}", f"127.0.0.1:{FIRST_PROXY_PORT}")
+    configuration = configuration.replace(f"127.0.0.1:{retry_proxy.target_port}", f"127.0.0.1:{retry_proxy.port}")
+    # Unlike other nodes, the only controller has no relay through which its write could bypass the proxy.
+    restart_nodes(cluster, ["controller-1"], configuration)
+    token_pattern = f"*/{token_path.result(60)}"
+    restart_nodes(cluster, ["page-server-2"], deletion_proxy.configuration)
+    require_condition(has_deletion.wait(30), "page-server-2 has not replaced the token")
+    wait_for_verified_bucket(cluster, "controller-1")
+    may_delete.set()
+    require_condition(wait_until(lambda: not find_paths(bucket, token_pattern), 30), "the token was not deleted")
+    restart_nodes(cluster, ["page-server-2"])
+    wait_for_verified_bucket(cluster, "page-server-2")
+    cluster.create_database("shop")

@@ -87,13 +87,15 @@ impl TokenMonitor {
     }
 
     async fn monitor_token(self) {
-        let mut known_path = generate_token_path();
-        while let Err(error) = verify_bucket(&self.context, &known_path).await {
-            self.publish_result(Err(error));
-            sleep(RETRY_DELAY).await;
-        }
-        self.publish_result(Ok(()));
         let mut next_path = generate_token_path();
+        let mut known_path = loop {
+            match verify_bucket(&self.context, &mut next_path).await {
+                Ok(own_path) => break own_path,
+                Err(error) => self.publish_result(Err(error)),
+            }
+            sleep(RETRY_DELAY).await;
+        };
+        self.publish_result(Ok(()));
         let mut has_upload_after_token = false;
         loop {
             sleep(TOKEN_CHECK_INTERVAL).await;
@@ -102,19 +104,14 @@ impl TokenMonitor {
             let NodeContext { metadata, objects, health, .. } = &self.context;
             let update_token = async {
                 let token = metadata.get_required::<BucketTokenRecord>(&()).await?;
-                if token.path != known_path || !health.is_bucket_verified() {
+                if known_path.as_ref() != Some(&token.path) || !health.is_bucket_verified() {
                     // Another node's token follows this node's earlier uploads too, so the cluster writes one in each interval.
                     require_token(metadata, objects).await?;
-                    (known_path, has_upload_after_token) = (token.value.path, has_new_upload);
-                    next_path = generate_token_path();
+                    (known_path, has_upload_after_token) = (Some(token.value.path), has_new_upload);
                 } else if has_upload_after_token {
                     objects.put(&next_path.as_str().into(), PutPayload::new()).await.map_err(Error::unavailable)?;
-                    let is_replaced = replace_token(&self.context, &next_path, Transaction::new()).await?;
-                    let path = std::mem::replace(&mut next_path, generate_token_path());
-                    if is_replaced {
-                        (known_path, has_upload_after_token) = (path, false);
-                    } else {
-                        objects.delete(&path.into()).await.ok();
+                    if let Some(path) = replace_token(&self.context, &mut next_path, Transaction::new()).await? {
+                        (known_path, has_upload_after_token) = (Some(path), false);
                     }
                 }
                 Ok(())
@@ -151,25 +148,36 @@ pub async fn require_token(
     }
 }
 
-/// Makes the stored object `path` the token. Returns false if etcd's record or one of `conditions` has changed.
-async fn replace_token(context: &NodeContext, path: &str, conditions: Transaction) -> Result<bool> {
+/// Makes the stored object `next_path` the token, and returns its path. Returns `None` if etcd's record or one of
+/// `conditions` has changed.
+///
+/// No path is written to etcd twice, so the write renews `next_path`. A write without a reply can have been applied, and
+/// the node that replaces that token deletes its object.
+async fn replace_token(
+    context: &NodeContext,
+    next_path: &mut String,
+    conditions: Transaction,
+) -> Result<Option<String>> {
     let NodeContext { metadata, objects, .. } = context;
     let (previous, cluster) =
         tokio::try_join!(require_token(metadata, objects), metadata.get_required::<ClusterRecord>(&()))?;
-    let token = BucketTokenRecord { path: path.to_owned(), restore_count: cluster.restore_count };
+    let path = std::mem::replace(next_path, generate_token_path());
+    let token = BucketTokenRecord { path: path.clone(), restore_count: cluster.restore_count };
     if metadata
         .commit_transaction(conditions.require_current(&(), previous.as_ref()).put_record(&token))
         .await?
         .is_none()
+        // A resent request can conflict with its first copy.
+        && metadata.get_record::<BucketTokenRecord>(&()).await?.is_none_or(|token| token.path != path)
     {
-        // An earlier attempt without a reply can be the conflicting write.
-        return Ok(metadata.get_record::<BucketTokenRecord>(&()).await?.is_some_and(|token| token.path == path));
+        objects.delete(&path.into()).await.ok();
+        return Ok(None);
     }
-    if let Some(previous) = previous.filter(|token| token.path.starts_with(TOKEN_PREFIX) && token.path != path) {
+    if let Some(previous) = previous.filter(|token| token.path.starts_with(TOKEN_PREFIX)) {
         let objects = objects.clone();
         tokio::spawn(async move { objects.delete(&previous.path.as_str().into()).await });
     }
-    Ok(true)
+    Ok(Some(path))
 }
 
 /// Succeeds if a controller finds `path`, and no verified node misses it.
@@ -208,11 +216,12 @@ async fn ask_running_nodes(context: &NodeContext, path: &str) -> Result<()> {
     })
 }
 
-async fn verify_bucket(context: &NodeContext, path: &str) -> Result<()> {
+/// Returns the token's path if this node has written it.
+async fn verify_bucket(context: &NodeContext, next_path: &mut String) -> Result<Option<String>> {
     let NodeContext { metadata, objects, .. } = context;
     let location = metadata.get_record::<BucketLocationRecord>(&()).await?;
-    objects.put(&path.into(), PutPayload::new()).await.map_err(Error::unavailable)?;
-    tokio::try_join!(require_token(metadata, objects), ask_running_nodes(context, path))?;
+    objects.put(&next_path.as_str().into(), PutPayload::new()).await.map_err(Error::unavailable)?;
+    tokio::try_join!(require_token(metadata, objects), ask_running_nodes(context, next_path))?;
     loop {
         let current_location = metadata.get_record::<BucketLocationRecord>(&()).await?;
         if current_location.as_deref() != location.as_deref() {
@@ -220,16 +229,16 @@ async fn verify_bucket(context: &NodeContext, path: &str) -> Result<()> {
         }
         // A move has the converse condition, so either it sees this token or this check sees the move.
         let conditions = Transaction::new().require_current(&(), current_location.as_ref());
-        if replace_token(context, path, conditions).await? {
-            return Ok(());
+        if let Some(path) = replace_token(context, next_path, conditions).await? {
+            return Ok(Some(path));
         }
         // Nodes that start together share one new token, so that their attempts do not grow with their count.
         require_token(metadata, objects).await?;
         let latest_location = metadata.get_record::<BucketLocationRecord>(&()).await?;
         if latest_location.map(|record| record.revision) == current_location.map(|record| record.revision) {
-            objects.delete(&path.into()).await.ok();
-            return Ok(());
+            return Ok(None);
         }
+        objects.put(&next_path.as_str().into(), PutPayload::new()).await.map_err(Error::unavailable)?;
     }
 }
 
