@@ -343,6 +343,22 @@ def check_reversal_continues_after_loss_of_its_host(context):
 
 
 @define_case(timeout_seconds=240)
+def check_batched_reversal_continues_after_rename_of_schema(context):
+    """Trigger: the table's schema is renamed during the first batch. Control: it is renamed afterwards."""
+    shop = create_shop(context, 5000, CREATE_GATE.replace("id <> 1", "id <> 5000"))
+    shop.run_writes("CREATE SCHEMA sales; ALTER TABLE orders SET SCHEMA sales")
+    xid = commit_mistake(context, shop, "UPDATE sales.orders SET total = 0")
+    reversal = start_thread(run_reversal, shop, [xid], "--apply", "--batched")
+    wait_for_blocked_reversal(shop)
+    if not context.should_inject_fault:
+        shop.run_writes("DELETE FROM gate")
+        reversal.result()
+    shop.run_writes("ALTER SCHEMA sales RENAME TO archive", "DELETE FROM gate")
+    assert_equal("counts", sum_rows(reversal.result()[0], "clean", "conflict"), [5000, 0])
+    assert_equal("totals", shop.run_writes("SET search_path = archive", COUNT_TOTALS), [(10, 5000)])
+
+
+@define_case(timeout_seconds=240)
 def check_reversal_continues_after_swap(context):
     """Trigger: the server is swapped between two batches. Control: it is not."""
     verify_interrupted_reversal(context, lambda shop: shop.cluster.require_command("swap", "shop"))

@@ -114,7 +114,8 @@ impl Reverter<'_> {
         let partitions: Vec<Oid> =
             session.query_json(query, &[(&Vec::from_iter(routing_roots), Type::OID_ARRAY)]).await?;
         let (locked_oids, mut tables) = (&oids | &BTreeSet::from_iter(partitions), self.recent_tables.borrow().clone());
-        if tables.keys().ne(&locked_oids) {
+        let is_cached = tables.keys().eq(&locked_oids);
+        if !is_cached {
             tables = load_tables(session, locked_oids).await?;
         }
         for oid in &oids {
@@ -141,7 +142,14 @@ impl Reverter<'_> {
             };
             statements += &format!("; LOCK ONLY {} IN {mode} MODE", table.name);
         }
-        session.execute_statements(&statements).await?;
+        match session.execute_statements(&statements).await {
+            // A table or its schema can have been renamed since the previous transaction.
+            Err(SqlError::Other(_)) if is_cached => {
+                self.recent_tables.take();
+                return Err(SqlError::Contention);
+            }
+            result => result?,
+        }
         let locked_tables = load_tables(session, tables.keys().copied()).await?;
         let is_unchanged = locked_tables == tables;
         self.recent_tables.replace(locked_tables);
