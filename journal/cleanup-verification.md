@@ -73,3 +73,10 @@ After both fixes, 2,364 seeds passed on three successive builds (918, 390 and 1,
 
 Resolving an open time is a seeded defect of the log's simulation. Here each fork is compared with the final log, which
 would show it, but no defect is seeded for it.
+
+## A crash of the simulator
+
+One run died with SIGSEGV at a load average of 200, and left no kernel message. The simulator cached libc's addresses in `OnceLock`s. The first new
+thread resolves `syscall` before it has its turn. If it is preempted there, its creator waits for that lock through the replaced `syscall`, which
+needs the same lock, until the stack overflows. A preloaded `dlsym` that sleeps in the new thread gave the same signal, again without a kernel message.
+With an atomic instead of the lock, the same run passes. No production code was involved.

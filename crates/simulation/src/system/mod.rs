@@ -7,11 +7,19 @@
 #![allow(unsafe_code)]
 
 /// Calls the C library's definition of a function that this module replaces.
+///
+/// A new thread runs it beside its creator. It takes no lock, because a contended one would call the replaced `syscall`,
+/// and recurse until the stack overflows.
 macro_rules! call_libc {
     ($name:ident($($argument:expr),*) as $signature:ty) => {{
-        static ADDRESS: std::sync::OnceLock<usize> = std::sync::OnceLock::new();
+        use std::sync::atomic::{AtomicUsize, Ordering};
+        static ADDRESS: AtomicUsize = AtomicUsize::new(0);
         let name = concat!(stringify!($name), "\0");
-        let address = *ADDRESS.get_or_init(|| libc::dlsym(libc::RTLD_NEXT, name.as_ptr().cast()) as usize);
+        let mut address = ADDRESS.load(Ordering::Relaxed);
+        if address == 0 {
+            address = libc::dlsym(libc::RTLD_NEXT, name.as_ptr().cast()) as usize;
+            ADDRESS.store(address, Ordering::Relaxed);
+        }
         std::mem::transmute::<usize, $signature>(address)($($argument),*)
     }};
 }
