@@ -76,7 +76,8 @@ def add_sparse_table(uri: str, gigabytes: int) -> None:
 
 
 def write_rules() -> str:
-    lines = run_branchline("template", "rules", "shop").splitlines()
+    tables = run_branchline("template", "rules", "shop").partition("\n\n")[2]
+    lines = [line.removeprefix("# ") for line in tables.splitlines()]
     edited_lines = [line.replace('"keep"', RULES.get(line.split(" ")[0], '"keep"')) for line in lines]
     Path("rules.toml").write_text("\n".join(edited_lines))
     return "--rules=rules.toml"

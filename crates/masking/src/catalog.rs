@@ -54,6 +54,8 @@ pub struct Column {
     pub base_type_name: String,
     pub is_string: bool,
     pub is_generated: bool,
+    /// Whether its type is or contains a composite type with a dropped attribute.
+    pub has_dropped_attribute: bool,
 }
 
 #[derive(Deserialize)]

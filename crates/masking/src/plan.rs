@@ -5,7 +5,7 @@ use std::collections::HashMap;
 use branchline_types::{Error, Result};
 
 use crate::catalog::{Column, Database, ForeignKey, Member, Table};
-use crate::hash::{build_hash_expression, find_type_family};
+use crate::hash::build_hash_expression;
 use crate::rules::{LARGE_OBJECT_COLUMN, Rule, Rules, iterate_columns};
 
 const MAX_LISTED_COLUMN_COUNT: usize = 20;
@@ -82,6 +82,12 @@ fn plan_table<'a>(
                     "is generated from the masked row, so its rule must be keep; mask its inputs",
                 ));
             }
+            // A rewrite copies a composite value whole.
+            Rule::Keep if column.has_dropped_attribute => {
+                return Err(build_refusal(
+                    "can hold the values of a composite type's dropped attribute; use null, or an expression with ROW(...)",
+                ));
+            }
             Rule::Keep => column.quoted_name.clone(),
             Rule::Null => "NULL".into(),
             // The line break ends a trailing comment.
@@ -136,7 +142,6 @@ pub fn list_affected_foreign_keys<'a>(
                 });
                 is_affected |= match (child_rule, parent_rule) {
                     (Rule::Keep, Rule::Keep) => false,
-                    (Rule::Hash, Rule::Hash) => find_type_family(child) != find_type_family(parent),
                     // The kept side would reveal the other's values, and dense keys would join the wrong rows.
                     (Rule::Keep, Rule::Hash) | (Rule::Hash, Rule::Keep)
                         if !child.is_generated && !parent.is_generated =>
@@ -146,6 +151,7 @@ pub fn list_affected_foreign_keys<'a>(
                             key.name, key.table_name, child.name, parent.name
                         )));
                     }
+                    // Also `hash` on both sides: a collation can equate different texts, and a column can round a hash.
                     _ => true,
                 };
             }

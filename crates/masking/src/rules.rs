@@ -14,7 +14,7 @@ const MAX_FILE_BYTES: usize = 512 << 10;
 /// The table and the column whose rule applies to the contents of all large objects of a database.
 pub const LARGE_OBJECT_COLUMN: (&str, &str) = ("pg_catalog.pg_largeobject", "data");
 const FILE_HEADER: &str = "# Each column needs a rule: \"keep\", \"hash\", \"null\" or { expression = \"SQL\" }.\n\
-    # \"keep\" gives test branches the real values, so change it for every column that holds personal data.\n";
+    # Uncomment each column once you have chosen its rule. \"keep\" gives test branches the real values.\n";
 
 #[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -121,7 +121,7 @@ pub fn format_rules_file(databases: &[Database], current_rules: Option<&Rules>) 
             if previous_table.replace(table) != Some(table) {
                 text += &format!("\n[{}.{}]\n", quote_key(&database.name), quote_key(table));
             }
-            let rule = current_rules.map_or(Some(&Rule::Keep), |rules| rules.find_rule(&database.name, name));
+            let rule = current_rules.and_then(|rules| rules.find_rule(&database.name, name));
             let (column, type_name) = (quote_key(column), type_name.replace(char::is_control, " "));
             text += &match rule {
                 Some(rule) => format!("{column} = {}  # {type_name}\n", rule.format_toml()),

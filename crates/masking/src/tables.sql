@@ -3,6 +3,14 @@ WITH RECURSIVE base_types (oid, base_oid) AS (
     SELECT oid, oid FROM pg_type WHERE typtype <> 'd'
     UNION ALL
     SELECT domain.oid, base_oid FROM pg_type domain JOIN base_types ON typbasetype = base_types.oid
+), type_components (oid, component_oid) AS (
+    SELECT oid, unnest(ARRAY[typbasetype, typelem]) FROM pg_type
+    UNION ALL SELECT unnest(ARRAY[rngtypid, rngmultitypid]), rngsubtype FROM pg_range
+    UNION ALL SELECT pg_type.oid, atttypid FROM pg_type JOIN pg_attribute ON attrelid = typrelid
+), types_with_dropped_attribute (oid) AS (
+    SELECT pg_type.oid FROM pg_type JOIN pg_attribute ON attrelid = typrelid AND attisdropped
+    UNION
+    SELECT type_components.oid FROM type_components JOIN types_with_dropped_attribute component ON component.oid = component_oid
 ), members AS (
     SELECT coalesce(pg_partition_root(oid)::oid, oid) AS root_oid, json_agg(json_build_object(
         'oid', oid::int8,
@@ -22,7 +30,8 @@ WITH RECURSIVE base_types (oid, base_oid) AS (
         'type_name', format_type(atttypid, atttypmod),
         'base_type_name', format_type(base_oid, NULL),
         'is_string', typcategory = 'S',
-        'is_generated', attgenerated <> ''
+        'is_generated', attgenerated <> '',
+        'has_dropped_attribute', atttypid IN (TABLE types_with_dropped_attribute)
     ) ORDER BY attnum) AS columns
     FROM members JOIN pg_attribute ON attrelid = root_oid AND attnum > 0 AND NOT attisdropped
     JOIN base_types ON base_types.oid = atttypid JOIN pg_type ON pg_type.oid = base_oid

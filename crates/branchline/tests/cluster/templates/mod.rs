@@ -35,11 +35,9 @@ async fn write_rules(cluster: &TestCluster, database: &str) -> String {
         Some("replaced") => line.replace("\"keep\"", "{ expression = \"'row ' || id\" }"),
         _ => line.to_owned(),
     };
-    write_file(
-        cluster,
-        "rules.toml",
-        &printed_rules.stdout.lines().map(|line| edit_line(line) + "\n").collect::<String>(),
-    )
+    let lines = printed_rules.stdout.lines().skip_while(|line| line.starts_with('#'));
+    let rules: String = lines.map(|line| edit_line(line.trim_start_matches("# ")) + "\n").collect();
+    write_file(cluster, "rules.toml", &rules)
 }
 
 /// Returns the path of a copy of the rules at `path`, in which `assignment` replaces its column's line.
