@@ -28,3 +28,8 @@ renamed one.
 
 **Tests.** `moved_statement_keeps_renamed_type_in_swap`, `prepared_parameter_keeps_type_over_chain_of_moves` (40 sessions and five kinds
 of type over 11 swaps and moves) and `prepared_statement_without_its_type_fails_clearly_and_recovers`.
+
+**A race in the chain test.** It once got 42704 for a name that the session had seen. We suspected warmed plans and the pacing of idle moves,
+but neither applies to another branch. `endpoint set` waits at most 250 ms for connections to leave, and not for their arrival. The test's next
+step renamed that type on the new branch and reused its name, so a session that arrived later rightly refused it. Stopping that session's old
+backend for 1.9 s gave the same message, session and step. The test now waits until the gateways have counted every move, and passes with that stop too.

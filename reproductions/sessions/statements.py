@@ -17,6 +17,7 @@ from reproductions.harness import (
     try_statement,
 )
 from reproductions.support.databases import FAST_STORAGE_FLAGS
+from reproductions.support.nodes import wait_for_connection_moves
 from reproductions.support.sessions import CREATE_DATED_ORDER, Database, prepare_statement, swap_unless_refused
 from reproductions.support.shop import CREATE_ORDERS, Shop
 from reproductions.support.wire import (
@@ -481,6 +482,8 @@ def check_prepared_parameter_keeps_type_over_chain_of_moves(context):
         if step == "independent":
             run_migration(branch)
         cluster.require_command("endpoint", "set", "shop", "reads", "--branch", branch)
+        # The command does not wait for idle sessions. One that moved after the next renaming would not find its name.
+        wait_for_connection_moves(cluster, step_index * len(sessions))
         for session in sessions:
             session.must_succeed &= step == "fork" or session.known_name == type_names[branch][session.index]
     for session in sessions:

@@ -19,6 +19,7 @@ from reproductions.harness import (
     DEFAULT_SETTINGS,
     FIRST_PROXY_PORT,
     Cluster,
+    assert_true,
     kill_processes,
     require_condition,
     send_signal,
@@ -86,10 +87,24 @@ def try_restart_node(cluster, name, configuration):
     cluster.configuration_path.write_text(original_configuration)
 
 
-def count_degraded_epochs(cluster):
-    ports = [cluster.nodes[name]["control_port"] for name in cluster.list_nodes("log-server")]
+def sum_metric(cluster, role, metric_name):
+    ports = [cluster.nodes[name]["control_port"] for name in cluster.list_nodes(role)]
     texts = [urlopen(f"http://127.0.0.1:{port}/metrics", timeout=5).read().decode() for port in ports]
-    return sum(int(re.search(r"(?m)^branchline_log_degraded_epochs (\d+)", text)[1]) for text in texts)
+    return sum(int(re.search(rf"(?m)^{metric_name} (\d+)", text)[1]) for text in texts)
+
+
+def count_degraded_epochs(cluster):
+    return sum_metric(cluster, "log-server", "branchline_log_degraded_epochs")
+
+
+def wait_for_connection_moves(cluster, expected_count):
+    """expected_count is the number of moves since the gateways have started."""
+
+    def count_moves():
+        return sum_metric(cluster, "gateway", "branchline_gateway_move_seconds_count")
+
+    has_moved = wait_until(lambda: count_moves() >= expected_count, 30, 0.02)
+    assert_true(has_moved, f"gateways have moved {count_moves()} connections after 30 s, {expected_count=}")
 
 
 def count_etcd_requests(cluster):
