@@ -120,7 +120,7 @@ measure_restore() {
 
 if [[ ${1:-} == load ]]; then
   "$BRANCHLINE" database create "$database" --shards "${SHARDS:-8}" --cache-size "${CACHE_SIZE:-4GB}" \
-    --retention "${RETENTION:-25m}" --set maintenance_work_mem=1GB --set track_commit_timestamp=on
+    --retention "${RETENTION:-25m}" --set maintenance_work_mem=1GB
 elif [[ ! ${1:-} =~ ^(warm|restore|observe)$ || -z ${sizes[${2:-none}]:-} ]]; then
   echo "usage: $0 load, or $0 warm|restore|observe WORKLOAD" >&2
   exit 2

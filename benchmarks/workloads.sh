@@ -4,7 +4,7 @@
 #   procedures  a TPC-C-like mix as stored procedures, with foreign keys and partitions
 #   statements  the same mix, one statement at a time
 #   pgbench     its built-in TPC-B-like script
-#   sysbench    its oltp_read_write script; it needs sysbench, and track_commit_timestamp=on
+#   sysbench    its oltp_read_write script; it needs sysbench
 #
 # WRITE_URI names the server. With READ_URI, four readers run beside the first three, at READ_RATE. SIZE_MB is the size.
 script_directory=$(dirname "${BASH_SOURCE[0]}")/workloads
@@ -13,7 +13,8 @@ size_megabytes=${SIZE_MB:-2000}
 
 run_sysbench() {
   LD_LIBRARY_PATH=$postgres_programs/../lib PGOPTIONS=$(printf '%b' "$(grep -oP 'options=\K[^&]*' <<<"${WRITE_URI//%/\\x}")") \
-    sysbench oltp_read_write --db-driver=pgsql --pgsql-db=postgres --tables=8 --table-size=$((size_megabytes * 500)) \
+    sysbench "${SYSBENCH_SCRIPT:-oltp_read_write}" --db-driver=pgsql --pgsql-db=postgres \
+    --tables=8 --table-size=$((size_megabytes * 500)) \
     "--pgsql-user=$(grep -oP '//\K[^:]*' <<<"$WRITE_URI")" "--pgsql-password=$(grep -oP ':\K[^:@]*(?=@)' <<<"$WRITE_URI")" \
     "--pgsql-host=$(grep -oP '@\K[^:]*' <<<"$WRITE_URI")" "--pgsql-port=$(grep -oP '@[^:]*:\K[0-9]*' <<<"$WRITE_URI")" "$@"
 }
@@ -34,18 +35,15 @@ load_workload() {
 # It writes the clients' report to `report` in that directory, and the input of `bench summarize` to `times`.
 run_workload() {
   local options=(--no-vacuum --protocol=prepared "--time=$4" "--define=warehouses=$((size_megabytes / 25))")
-  local scripts=() read_script=--file=$script_directory/order-status.sql first_xid reader_pid
+  local scripts=() read_script=--file=$script_directory/order-status.sql reader_pid
   case $1 in
   procedures) scripts=(order-procedure.sql@45 payment-procedure.sql@43 delivery-procedure.sql@4) ;;
   statements) scripts=(order-statements.sql@45 payment-statements.sql@43 delivery-procedure.sql@4) ;;
   pgbench) read_script=--select-only ;;
   sysbench)
-    # sysbench reports only whole seconds, so these times are the server's.
-    first_xid=$("$postgres_programs/psql" "$WRITE_URI" -XAtc 'SELECT pg_current_xact_id()')
-    run_sysbench "--threads=$2" "--rate=$3" "--time=$4" run &>"$5/report"
-    "$postgres_programs/psql" "$WRITE_URI" -XAtc "SELECT extract(epoch FROM time)
-      FROM generate_series($first_xid, pg_current_xact_id()::text::bigint - 1) id,
-      pg_xact_commit_timestamp(id::text::xid8::xid) time WHERE time IS NOT NULL" >"$5/times"
+    : >"$5/times"
+    SYSBENCH_SCRIPT=$script_directory/sysbench-timed.lua \
+      run_sysbench "--threads=$2" "--arrival-rate=$3" "--time=$4" "--times-path=$5/times" run &>"$5/report"
     return
     ;;
   esac

@@ -39,6 +39,17 @@ def run_in_background(arguments: Sequence[object], stop_signal: int = 0, **optio
             os.killpg(process.pid, signal.SIGKILL)
 
 
+def fill_pool(cluster: Cluster, uri: str, pool_size: int) -> None:
+    """PgBouncer opens one server connection at a time. An open loop would build up a backlog of seconds meanwhile."""
+    script = f"""DO $$ BEGIN
+        WHILE (SELECT count(client_addr) FROM pg_stat_activity) < {pool_size} LOOP
+            PERFORM pg_sleep(1), pg_stat_clear_snapshot();
+        END LOOP;
+    END $$"""
+    options = ["--no-vacuum", f"--client={pool_size}", "--transactions=1", "--file=-"]
+    run_program(cluster.find_pgbench(), *options, uri, input=script)
+
+
 @contextmanager
 def start_pgbouncer(cluster: Cluster, pool_size: int, directory: Path) -> Iterator[str]:
     with socket.create_server(("127.0.0.1", 0)) as listener:
@@ -56,7 +67,9 @@ def start_pgbouncer(cluster: Cluster, pool_size: int, directory: Path) -> Iterat
             with suppress(ConnectionRefusedError), socket.create_connection(address):
                 break
             sleep(0.05)
-        yield f"postgresql://postgres@{address[0]}:{address[1]}/{DATABASE}?sslmode=disable"
+        uri = f"postgresql://postgres@{address[0]}:{address[1]}/{DATABASE}?sslmode=disable"
+        fill_pool(cluster, uri, pool_size)
+        yield uri
 
 
 @dataclass(frozen=True)
@@ -188,7 +201,7 @@ class OpenLoop:
         return {**os.environ, **uris, "BRANCHLINE": str(cluster.program), "SIZE_MB": str(self.size_mb)}
 
     def load_database(self, cluster: Cluster) -> None:
-        cluster.run_command("database", "create", DATABASE, "--cache-size=2GB", "--set=track_commit_timestamp=on")
+        cluster.run_command("database", "create", DATABASE, "--cache-size=2GB")
         run_program(*self.build_command("load_workload"), env=self.build_environment(cluster))
 
     @contextmanager
