@@ -203,6 +203,28 @@ def check_statement_sent_to_gateway_does_not_commit_after_pause(context):
 
 
 @define_case(timeout_seconds=200)
+def check_statement_of_disconnected_job_does_not_commit_after_pause(context):
+    """A job sends a statement and Terminate through a proxy. Trigger: `off` returns while it waits. Control: no pause."""
+    cluster, uri = start_with_job_worker(context)
+    run_query(uri, "CREATE EXTENSION dblink", INSERT_RUN)
+    locker = context.open_connection(uri)
+    run_statement(locker, "BEGIN; SELECT FROM runs FOR UPDATE")
+    statement = (
+        f"SELECT dblink_connect('job', '{start_load_balancer(context, uri)}'); "
+        "SELECT dblink_send_query('job', 'DELETE FROM runs'); SELECT dblink_disconnect('job')"
+    )
+    configure_job(uri, interval="1h", statement=statement)
+    set_jobs(cluster, "on")
+    wait_for_lock_waiter(uri)
+    if context.should_inject_fault:
+        set_jobs(cluster, "off")
+    run_statement(locker, "COMMIT")
+    list_backends = "SELECT pid FROM pg_stat_activity WHERE query = 'DELETE FROM runs'"
+    require_condition(wait_until(lambda: not run_query(uri, list_backends), 20), "the job's backend is still running")
+    assert_equal("row count", count_runs(uri), int(context.should_inject_fault))
+
+
+@define_case(timeout_seconds=200)
 def check_forced_swap_checks_databases_beside_unreadable_one(context):
     """Trigger: a prepared transaction locks a catalog of another database. Control: no lock."""
     cluster, uri = start_shop(context, "--set=max_prepared_transactions=2")

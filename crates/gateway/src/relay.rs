@@ -98,6 +98,7 @@ pub struct Relay {
     unnamed_restoration: UnnamedRestoration,
     /// The client has ended its sending direction.
     is_input_closed: bool,
+    has_forwarded_end_of_input: bool,
     /// Takes effect once the client has received the responses that precede it.
     exit: Option<RelayExit>,
 }
@@ -121,6 +122,7 @@ impl Relay {
             permit: None,
             unnamed_restoration: UnnamedRestoration::default(),
             is_input_closed: false,
+            has_forwarded_end_of_input: false,
             exit: None,
         }
     }
@@ -239,8 +241,8 @@ impl Relay {
 
     /// As with a direct connection, the client still gets the responses, and the backend can notice that it has left.
     fn forward_end_of_input(&mut self, backend: &Backend) -> SqlResult<()> {
-        if self.is_input_closed && !self.is_terminated && self.client.peek_message()?.is_none() {
-            self.is_terminated = true;
+        if self.is_input_closed && !self.has_forwarded_end_of_input && self.client.peek_message()?.is_none() {
+            (self.is_terminated, self.has_forwarded_end_of_input) = (true, true);
             if self.tracker.has_pending_requests() {
                 drop(backend.peer.shut_down_writes());
             }
