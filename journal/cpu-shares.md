@@ -41,5 +41,18 @@ shares, and that thread runs at nice -20 if it may. In two further runs with ano
 outside the storm went from 4.6 s to 0.5 and 0.8 s. The other 99 still paused for up to 4.4 and 7.5 s, and an agent again
 missed its probes in one run.
 
+## Beside other programs
+
+The cost of one session is one share: against other sessions, the agent and all its backends now weigh as much as one process, where each backend of
+204a753 weighed that much. 64 closed-loop writers ran on 16 cores of a local cluster, in alternating runs of 2 s.
+
+|Other load on those cores|204a753, TPS|One session, TPS|
+|---|---|---|
+|32 busy processes, each in its own session|3,225, 3,527|516, 363, 404|
+|The same, with nice −15 for the agents' autogroups||4,718, 4,424, 6,122|
+
+So the weight is the whole cause. Under systemd it is the unit's `CPUWeight` in both releases, and a dedicated host has no competitor.
+Raising it in local clusters needs root, and [deepened the parent's dip](warming-pace.md#isolation) during a restore, so it is left to the operator.
+
 **Possible cost.** With all nodes and clients on one idle 32-core machine, [a build with these priorities](cost-of-fixes.md#from-204a753-to-32ede1c)
 peaked at 32,008, 34,403 and 31,261 TPS, against 35,272, 34,949 and 33,821. It has other changes too, and was not run without the priorities.

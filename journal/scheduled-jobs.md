@@ -38,6 +38,22 @@ and `on`. Waiting only keeps workers from failing in a loop. It uses the shim's 
   marks the local address of each open socket, and the backend looks up the client address that the gateway sends. `bind` makes that
   address unique. A proxy hides it, so a request that has outlasted a pause also fails at its commit if its client is gone. That check
   alone would depend on the gateway and the proxy forwarding the close in time. A startup parameter would pass a proxy, but poolers refuse unknown ones.
+- That check missed a job that had sent Terminate, because the gateway forwarded no end of input after that message. It now always does.
+
+## Jobs behind a proxy
+
+A proxy's connection has the same bytes for a job as for a client, so two requests remain that a pause does not stop: one that the proxy
+delivers after the pause, and one that the job's statement has sent over a further connection. The same holds for a job that calls
+any service which then writes. The second case is `nested_statement_behind_proxy_does_not_commit_after_pause`.
+
+|Option|Why it was not built|
+|---|---|
+|A startup parameter, set through `PGOPTIONS` in the job's process|Poolers refuse unknown parameters, so working jobs would fail. A connection string with `options` replaces it|
+|A mark in `application_name`|Users see and match that value, and a connection string replaces it too|
+|The job marks the cancel key that it receives|TLS hides it from the shim, libpq exports no accessor for its secret, and a pooler issues keys of its own|
+|Treat each login during a job's open socket as the job's|A pause would end clients' transactions, and a pooler's earlier connections would still pass|
+|End, at the pause, each backend whose client has disconnected|The close can arrive after the pause returns, so it narrows the interval and removes neither case|
+|Refuse jobs' connections to other addresses|It breaks every job that uses `postgres_fdw` or HTTP|
 
 ## Real extensions
 

@@ -225,6 +225,28 @@ def check_statement_of_disconnected_job_does_not_commit_after_pause(context):
 
 
 @define_case(timeout_seconds=200)
+def check_nested_statement_behind_proxy_does_not_commit_after_pause(context):
+    """A job's connection deletes through a second one, and `off` returns meanwhile.
+
+    Trigger: the first connection passes a proxy. Control: it does not.
+    """
+    cluster, uri = start_with_job_worker(context)
+    run_query(uri, "CREATE EXTENSION dblink", INSERT_RUN)
+    locker = context.open_connection(uri)
+    run_statement(locker, "BEGIN; SELECT FROM runs FOR UPDATE")
+    job_uri = start_load_balancer(context, uri) if context.should_inject_fault else uri
+    nested_statement = f"DO $do$BEGIN PERFORM dblink_exec('{uri}', 'DELETE FROM runs'); END$do$"
+    configure_job(uri, interval="1h", statement=f"SELECT dblink_exec('{job_uri}', $sql${nested_statement}$sql$)")
+    set_jobs(cluster, "on")
+    wait_for_lock_waiter(uri)
+    set_jobs(cluster, "off")
+    run_statement(locker, "COMMIT")
+    list_backends = "SELECT pid FROM pg_stat_activity WHERE query = 'DELETE FROM runs'"
+    require_condition(wait_until(lambda: not run_query(uri, list_backends), 20), "the job's backend is still running")
+    assert_equal("row count", count_runs(uri), 1)
+
+
+@define_case(timeout_seconds=200)
 def check_forced_swap_checks_databases_beside_unreadable_one(context):
     """Trigger: a prepared transaction locks a catalog of another database. Control: no lock."""
     cluster, uri = start_shop(context, "--set=max_prepared_transactions=2")
