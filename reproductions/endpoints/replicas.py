@@ -313,6 +313,40 @@ def check_replica_refuses_writes_like_the_primary_and_allows_dumps(context):
 
 
 @define_case(timeout_seconds=200)
+def check_replica_refuses_sizes_that_include_unlogged_relations(context):
+    create_table = "CREATE {} TABLE {} (id int PRIMARY KEY, note text); INSERT INTO {} SELECT generate_series(1, 1000)"
+    database, uri = start_database(context, 0)
+    run_query(database.writes_uri, "CREATE DATABASE other", create_table.format("UNLOGGED", "earlier", "earlier"))
+    database.cluster.require_command("endpoint", "update", "shop", "reports", "--replicas=1")
+    assert_true(wait_until(lambda: run_query(uri, IDENTIFY_SERVER)[0][0], 60), "no session reached the replica")
+    reader, writer = context.open_connection(uri), context.open_connection(database.writes_uri)
+
+    def assert_refused(expression):
+        result = try_statement(reader, f"SELECT {expression}")
+        is_refused = isinstance(result, QueryFailure) and result.sqlstate == "0A000" and "read replica" in str(result)
+        assert_true(is_refused, f"{expression}: result={result}")
+
+    assert_refused("pg_database_size('postgres')")
+    assert_refused("pg_database_size(oid) FROM pg_database")
+    assert_refused("pg_tablespace_size('pg_default')")
+    assert_refused("pg_tablespace_size(oid) FROM pg_tablespace")
+    assert_true(run_statement(reader, "SELECT pg_database_size('other')")[0][0] > 0, "other has no size")
+    run_query(database.writes_uri, create_table.format("UNLOGGED", "later", "later"), dbname="other")
+    assert_refused("pg_database_size('other')")
+    result = try_query(uri, "SELECT pg_relation_size('later')", dbname="other")
+    assert_equal("SQLSTATE for later", result.sqlstate, "0A000")
+
+    for persistence, name in [("", "logged"), ("TEMPORARY", "private")]:
+        run_statement(writer, create_table.format(persistence, name, name))
+    for function in ("pg_relation_size", "pg_table_size", "pg_indexes_size", "pg_total_relation_size"):
+        for name in ("earlier", "earlier_pkey", "private"):
+            assert_refused(f"{function}(oid) FROM pg_class WHERE relname = '{name}'")
+        assert_equal(f"{function} of no relation", run_statement(reader, f"SELECT {function}(1)"), [(None,)])
+    query = "SELECT pg_relation_size('logged'), pg_indexes_size('logged')"
+    assert_equal("sizes of logged", run_statement(reader, query), run_statement(writer, query))
+
+
+@define_case(timeout_seconds=200)
 def check_request_that_crashes_replicas_does_not_reach_the_primary(context):
     database, uri = start_database(context, 1)
     cluster, crash_count = database.cluster, 0

@@ -48,7 +48,8 @@ impl<'a> DataPath<'a> {
 /// Returns `path`, or the placeholder that stands in for it if it is a virtual segment. It creates the placeholders of
 /// a fork on their first use.
 pub fn locate_file(path: DataPath<'_>) -> CallResult<Cow<'_, CStr>> {
-    let substitute = path.parse_relation().map(|path| get_server().resolve_relation_path(path)).transpose()?.flatten();
+    let relation_path = path.parse_relation().inspect(|path| crate::replica::sizes::observe_fork(path.file.fork));
+    let substitute = relation_path.map(|path| get_server().resolve_relation_path(path)).transpose()?.flatten();
     let convert_path =
         |path: std::path::PathBuf| CString::new(path.into_os_string().into_vec()).expect("the path has no NUL");
     Ok(substitute.map_or(path.original.into(), |path| convert_path(path).into()))

@@ -30,7 +30,8 @@ pub fn install_hooks() -> Result<()> {
         let setting = sys::find_option(c"transaction_read_only".as_ptr(), false, false, sys::FATAL);
         setting.byte_add(sys::BOOLEAN_CHECK_HOOK_OFFSET).cast::<sys::GucBoolCheckHook>().write(Some(check_access_mode));
     }
-    intercept_builtins(BUILTINS)
+    intercept_builtins(BUILTINS)?;
+    intercept_builtins(super::sizes::BUILTINS)
 }
 
 /// A hot standby refuses `READ WRITE` with 0A000. Here the transaction stays read-only instead, so its first write fails with
