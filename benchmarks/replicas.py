@@ -13,10 +13,11 @@ import shlex
 import subprocess
 import time
 from collections.abc import Iterator
+from pathlib import Path
 
 import psutil
 
-from reproductions.endpoints.replicas import IS_REPLICA
+from reproductions.endpoints.replicas import IS_REPLICA, list_replicas
 from reproductions.harness import (
     CaseContext,
     QueryFailure,
@@ -31,6 +32,10 @@ from reproductions.support.stock import StockServer, get_user_options
 
 REPLICA_COUNT = 4
 READERS_PER_REPLICA = 24
+WARMUP_SECONDS = 2
+# About the scheduler weight of 14 readers, so that replay keeps up but still works in batches.
+REPLAY_NICE_VALUE = -12
+SELECT_COMMIT_AGE = "SELECT 1000 * extract(epoch FROM now() - pg_last_xact_replay_timestamp())::float"
 LATENCY_FLAGS = ("--readers=8", "--read-rate=2000")
 SETTINGS = {
     "page_server.memory_cache_mb": 256,
@@ -69,7 +74,7 @@ class System:
 
     def run_orders(self, *flags: str, write_rate: int | None = None, seconds: int | None = None) -> dict:
         rate_flag = f"--write-rate={self.options.write_rate if write_rate is None else write_rate}"
-        time_flags = ("--warmup=2s", f"--duration={seconds or self.options.seconds}s")
+        time_flags = (f"--warmup={WARMUP_SECONDS}s", f"--duration={seconds or self.options.seconds}s")
         return json.loads(run_bench("run", "--uri", self.write_uri, "--no-verify", rate_flag, *time_flags, *flags))[
             "runs"
         ][0]
@@ -82,13 +87,21 @@ class System:
         yield f"read on {server}, p50 ms", reads["p50_ms"]
         yield f"read on {server}, p99 ms", reads["p99_ms"]
 
-    def measure_throughput(self, uris: list[str]) -> Figures:
+    def measure_throughput(self, uris: list[str], variant: str = "") -> Figures:
         """`uris` has an element for each replica."""
+        name = f"{len(uris)}{variant}"
         flags = ("--writers=0", f"--readers={READERS_PER_REPLICA}", "--read-uri")
         readers = [start_thread(self.run_orders, *flags, uri) for uri in uris]
-        yield f"write TPS beside the reads of {len(uris)}", self.run_orders()["control"]["writes"]["rate"]
+        writers = start_thread(self.run_orders)
+        time.sleep(WARMUP_SECONDS + self.options.seconds - 1)
+        yield f"age of a read's newest commit on {name}, ms", run_query(uris[0], SELECT_COMMIT_AGE)[0][0]
+        yield f"write TPS beside the reads of {name}", writers.result()["control"]["writes"]["rate"]
         self.read_rate = sum(reader.result()["control"]["reads"]["rate"] for reader in readers)
-        yield f"reads a second of {len(uris)}", self.read_rate
+        yield f"reads a second of {name}", self.read_rate
+
+    def warm_replicas(self, uris: list[str]) -> None:
+        """A new server's first seconds allocate its memory and fill its cache."""
+        collections.deque(self.measure_throughput(uris))
 
     def measure_report(self, uri: str) -> Figures:
         connection = self.context.open_connection(uri)
@@ -108,21 +121,29 @@ class System:
 
 class Branchline(System):
     def __init__(self, context: CaseContext, options: argparse.Namespace) -> None:
-        flags = ["--tls", f"--compute-agents={REPLICA_COUNT + 1}"]
+        # The spare host gets the successor of a lost replica.
+        flags = ["--tls", f"--compute-agents={REPLICA_COUNT + 2}"]
         flags += [f"--link-delay={options.link_delay}"] if options.link_delay else []
         self.cluster = context.start_cluster(*flags, settings=SETTINGS)
         super().__init__(context, options, self.cluster.create_database("shop", cache_size="2GB"))
         self.primary_node = self.cluster.get_compute("shop")["node"]
-        self.hosts = [name for name in self.cluster.list_nodes("compute-agent") if name != self.primary_node]
-        for index, host in enumerate(self.hosts):
-            set_cores(self.cluster.list_processes(host), self.get_replica_cores(index))
+        self.hosts: list[str] = []
+
+    def assign_cores(self) -> None:
+        """Confines each new replica, with its agent, to cores of its own."""
+        for replica in list_replicas(self.cluster):
+            if replica["node"] not in self.hosts:
+                set_cores(self.cluster.list_processes(replica["node"]), self.get_replica_cores(len(self.hosts)))
+                self.hosts.append(replica["node"])
 
     def create_endpoint(self) -> str:
         self.cluster.require_command("endpoint", "create", "shop", "reports", "--replicas=1")
         return self.cluster.get_uri("shop", "reports")
 
     def run_report(self) -> Figures:
-        return self.measure_report(self.create_endpoint())
+        uri = self.create_endpoint()
+        self.assign_cores()
+        return self.measure_report(uri)
 
     def run_speed(self) -> Figures:
         yield from self.measure_latency("the primary", "--check-freshness")
@@ -131,8 +152,12 @@ class Branchline(System):
         uri = self.create_endpoint()
         require_condition(wait_until(lambda: run_query(uri, f"SELECT {IS_REPLICA}")[0][0], 60), "no replica")
         yield "seconds from creation to the first read", time.monotonic() - start_time
+        self.assign_cores()
+        self.warm_replicas([uri])
         yield from self.measure_throughput([uri])
         self.cluster.require_command("endpoint", "update", "shop", "reports", f"--replicas={REPLICA_COUNT}")
+        self.assign_cores()
+        self.warm_replicas([uri] * REPLICA_COUNT)
         yield from self.measure_latency("a replica", "--check-freshness", "--read-uri", uri)
         yield from self.measure_throughput([uri] * REPLICA_COUNT)
         command = [os.environ["BRANCHLINE_BINARY"], "--cluster-dir", str(self.cluster.directory), "swap", "shop"]
@@ -179,6 +204,18 @@ class Stock(System):
         set_cores([postmaster, *postmaster.children()], self.get_replica_cores(index))
         return standby.uri + self.uri_query
 
+    def prioritize_replay(self, uris: list[str]) -> None:
+        """On a saturated core, a standby's replay gets the CPU time of one reader, and falls behind without a bound."""
+        lsn = run_query(self.write_uri, "SELECT pg_current_wal_flush_lsn()")[0][0]
+        list_pids = "SELECT pid FROM pg_stat_activity WHERE backend_type IN ('startup', 'walreceiver')"
+        for uri in uris:
+            for (pid,) in run_query(uri, list_pids):
+                # Each of PostgreSQL's processes has its own session, and so its own scheduler group if those are enabled.
+                Path(f"/proc/{pid}/autogroup").write_text(str(REPLAY_NICE_VALUE))
+                os.setpriority(os.PRIO_PROCESS, pid, REPLAY_NICE_VALUE)
+        has_replayed = f"SELECT pg_last_wal_replay_lsn() >= '{lsn}'"
+        require_condition(wait_until(lambda: all(run_query(uri, has_replayed)[0][0] for uri in uris), 60), "no replay")
+
     def run_report(self) -> Figures:
         return self.measure_report(self.start_standby(0))
 
@@ -189,10 +226,14 @@ class Stock(System):
         uris = [self.start_standby(0)]
         run_query(uris[0], "SELECT 1")
         yield "seconds from creation to the first read", time.monotonic() - start_time
+        self.warm_replicas(uris)
         yield from self.measure_throughput(uris)
         uris += [self.start_standby(index) for index in range(1, REPLICA_COUNT)]
+        self.warm_replicas(uris)
         yield from self.measure_latency("a replica", "--read-uri", uris[0])
         yield from self.measure_throughput(uris)
+        self.prioritize_replay(uris)
+        yield from self.measure_throughput(uris, " that keep up")
         self.primary.add_settings(synchronous_commit="remote_apply", synchronous_standby_names=f"{REPLICA_COUNT} (*)")
         run_query(self.write_uri, "SELECT pg_reload_conf()")
         yield "peak write TPS with fresh replicas", self.measure_peak_writes()
