@@ -22,6 +22,7 @@ from reproductions.support.databases import FAST_STORAGE_FLAGS, OrderWriters, re
 from reproductions.support.disasters import kill_nodes_together
 from reproductions.support.network import ISOLATED_GROUP_ID, drop_packets, enter_network_namespace, restart_in_group
 from reproductions.support.nodes import count_degraded_epochs, pause_processes, start_extra_node, wait_until_unreachable
+from reproductions.support.sessions import get_process_title
 from reproductions.support.wire import WireClient
 
 BUSY_QUERY = "SELECT count(*) FROM (SELECT generate_series(1, 10000000000)) AS numbers"
@@ -90,6 +91,35 @@ def check_busy_tenant_replaces_no_server(context):
     tenants.assert_no_disruption()
     if context.should_inject_fault:
         assert_equal("outcomes and nice values of the queries", (sqlstates, nice_values), ({"57014"}, {MAX_NICE_VALUE}))
+
+
+@define_case(timeout_seconds=180)
+def check_busy_readers_do_not_lower_the_priority_of_replay(context):
+    cores = os.sched_getaffinity(0)
+    os.sched_setaffinity(0, sorted(cores)[-4:])
+    cluster = context.start_cluster(*FAST_STORAGE_FLAGS, "--compute-agents", 2)
+    os.sched_setaffinity(0, cores)
+    cluster.create_database("shop")
+    cluster.require_command("endpoint", "create", "shop", "reports", "--replicas=1")
+    (replica,) = [server for server in cluster.require_command("server", "list", "shop") if server["role"] == "replica"]
+    postmaster, uri = psutil.Process(replica["pid"]), cluster.get_uri("shop", endpoint="reports")
+    list_pids = "SELECT pid FROM pg_stat_activity WHERE backend_type IN ('startup', 'walreceiver')"
+    assert_true(wait_until(lambda: run_query(uri, list_pids), 60), "no session reached the replica")
+    replay_processes = [psutil.Process(pid) for (pid,) in run_query(uri, list_pids)]
+    connections = [context.open_connection(uri) for _ in range(20)]
+    confine_processes(postmaster.children(), max(cores))
+    for connection in connections:
+        start_thread(try_statement, connection, BUSY_QUERY)
+    (checkpointer,) = [child for child in postmaster.children() if "checkpointer" in get_process_title(child)]
+
+    def is_only_replay_preferred():
+        is_lowered = checkpointer.nice() > postmaster.nice() + 1
+        return is_lowered and [process.nice() for process in replay_processes] == [postmaster.nice()] * 2
+
+    try:
+        assert_true(wait_until(is_only_replay_preferred, 60), "replay has no higher priority than the checkpointer")
+    finally:
+        cluster.require_command("endpoint", "delete", "shop", "reports")
 
 
 @define_case(timeout_seconds=180)

@@ -2,7 +2,7 @@
 //!
 //! The invariant: however many of a server's processes are runnable, together they have at most the scheduler weight of
 //! one process for each core, until they reach the highest nice value. Many busy servers divide three times that weight,
-//! which is that of one agent thread for each core.
+//! which is that of one agent thread for each core. A replica's two replay processes come on top of that.
 //!
 //! Nice values order only the tasks of one control group and session. The shim therefore keeps PostgreSQL's processes in
 //! the agent's session.
@@ -11,6 +11,7 @@ use std::collections::HashMap;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
+use branchline_compute_shared::SharedServer;
 use branchline_log::request_short_time_slice;
 use parking_lot::Mutex;
 use rand::seq::IndexedRandom;
@@ -61,8 +62,11 @@ impl SharePolicy {
     }
 }
 
+type NewServer = (PostmasterPid, Weak<SharedServer>);
+
 struct ServerShare {
     postmaster: PostmasterPid,
+    shared: Weak<SharedServer>,
     nice_value: i32,
     /// It had several runnable processes at the last update.
     is_busy: bool,
@@ -72,9 +76,10 @@ struct ServerShare {
 
 impl ServerShare {
     /// All children get the same value, because any of them can hold a lock that the others need. The postmaster keeps
-    /// its own, so that logins and probes stay quick.
+    /// its own, so that logins and probes stay quick. So does a replica's replay, which busy readers would otherwise starve.
     fn update_children(&mut self, policy: SharePolicy) {
         let Some(postmaster_pid) = self.postmaster.get_running_pid() else { return };
+        let Some(shared) = self.shared.upgrade() else { return };
         let pids = list_child_pids(postmaster_pid);
         let sample_size = pids.len().min(SAMPLE_SIZE);
         let sampled_count = pids.sample(&mut rand::rng(), sample_size).filter(|pid| is_runnable(**pid)).count();
@@ -82,19 +87,21 @@ impl ServerShare {
         self.is_busy = sampled_count > 1;
         let runnable_count = if self.is_busy { sampled_count * pids.len() / sample_size } else { sampled_count };
         self.nice_value = policy.choose_nice_value(self.nice_value, runnable_count);
-        for pid in &pids {
-            if *self.child_nice_values.get(pid).unwrap_or(&policy.base_nice_value) != self.nice_value {
+        let choose_value = |pid| if shared.is_replay_process(pid) { policy.base_nice_value } else { self.nice_value };
+        let nice_values: HashMap<_, _> = pids.into_iter().map(|pid| (pid, choose_value(pid))).collect();
+        for (pid, &nice_value) in &nice_values {
+            if *self.child_nice_values.get(pid).unwrap_or(&policy.base_nice_value) != nice_value {
                 // Without `CAP_SYS_NICE` or `RLIMIT_NICE` a value cannot fall, so the process keeps its highest one.
-                setpriority_process(Pid::from_raw(pid.cast_signed()), self.nice_value).ok();
+                setpriority_process(Pid::from_raw(pid.cast_signed()), nice_value).ok();
             }
         }
-        self.child_nice_values = pids.into_iter().map(|pid| (pid, self.nice_value)).collect();
+        self.child_nice_values = nice_values;
     }
 }
 
 /// Dropping it ends its thread.
 pub struct CpuShares {
-    new_postmasters: Arc<Mutex<Vec<PostmasterPid>>>,
+    new_postmasters: Arc<Mutex<Vec<NewServer>>>,
 }
 
 impl CpuShares {
@@ -107,19 +114,20 @@ impl CpuShares {
         Ok(Self { new_postmasters })
     }
 
-    pub fn add_server(&self, postmaster: &Postmaster) {
-        self.new_postmasters.lock().push(postmaster.watch_pid());
+    pub fn add_server(&self, postmaster: &Postmaster, shared: &Arc<SharedServer>) {
+        self.new_postmasters.lock().push((postmaster.watch_pid(), Arc::downgrade(shared)));
     }
 }
 
-fn balance_servers(policy: SharePolicy, new_postmasters: &Weak<Mutex<Vec<PostmasterPid>>>) {
+fn balance_servers(policy: SharePolicy, new_postmasters: &Weak<Mutex<Vec<NewServer>>>) {
     // It must run while thousands of backends that it has not yet lowered do. Without the privilege, it reacts later.
     setpriority_process(Some(rustix::thread::gettid()), MIN_NICE_VALUE).ok();
     request_short_time_slice();
     let read_cpu_time =
         || Duration::try_from(rustix::time::clock_gettime(rustix::time::ClockId::ThreadCPUTime)).unwrap_or_default();
-    let create_share = |postmaster| ServerShare {
+    let create_share = |(postmaster, shared)| ServerShare {
         postmaster,
+        shared,
         nice_value: policy.base_nice_value,
         is_busy: false,
         child_nice_values: HashMap::new(),

@@ -21,6 +21,9 @@ use crate::replica_protocol::{HEARTBEAT_INTERVAL, ReplicaMessage, SILENCE_TIMEOU
 
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 const LEASE_POLL_INTERVAL: Duration = Duration::from_millis(5);
+/// WAL goes out with each read index, and otherwise this often. A batch costs a replica as much CPU time as the replay of
+/// ten small transactions, so one for each commit would saturate a core.
+const WAL_PUSH_INTERVAL: Duration = Duration::from_millis(2);
 
 pub async fn serve_replicas(agent: &Arc<Agent>, listener: TcpListener) -> Infallible {
     loop {
@@ -117,10 +120,14 @@ async fn stream_commits(
             answered_round = round;
         }
         stream.flush_frames().await?;
+        let wait_for_batch = async {
+            sleep(WAL_PUSH_INTERVAL).await;
+            writer.wait_for_commit(lsn).await;
+        };
         tokio::select! {
             biased;
             _ = rounds.changed() => {}
-            () = writer.wait_for_commit(lsn) => {}
+            () = wait_for_batch => {}
             () = sleep(LEASE_POLL_INTERVAL), if round > answered_round => {}
             _ = heartbeats.tick() => stream.queue_message(&ServerMessage::Heartbeat),
         }

@@ -268,7 +268,7 @@ impl PreparedServer<'_> {
         })
         .await?;
         let postmaster = Postmaster::spawn(command, &directory, Some(shared.clone()), Some(self.log.clone())).await?;
-        factory.cpu_shares.add_server(&postmaster);
+        factory.cpu_shares.add_server(&postmaster, &shared);
         let admin = Arc::new(AdminSessions::new(directory.open_socket_directory()?, port, database.superuser));
         let readiness = postmaster.wait_until_ready().await;
         let assignments = list_user_assignments(&directory)?;

@@ -2,7 +2,7 @@
 
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release, SeqCst};
 use std::sync::atomic::{AtomicU32, AtomicU64};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use branchline_types::{Error, Lsn, Result};
 use rustix::thread::futex::{self, Flags, Timespec};
@@ -19,8 +19,8 @@ pub(crate) fn read_monotonic_clock() -> Duration {
     clock_gettime(ClockId::Monotonic).try_into().expect("the monotonic clock is not negative")
 }
 
-fn sleep_while_equal(word: &AtomicU32, value: u32) {
-    let timeout = Timespec { tv_sec: 0, tv_nsec: POLL_INTERVAL.subsec_nanos().into() };
+fn sleep_while_equal(word: &AtomicU32, value: u32, max_duration: Duration) {
+    let timeout = Timespec { tv_sec: 0, tv_nsec: max_duration.min(POLL_INTERVAL).subsec_nanos().into() };
     // A changed value, a signal and the timeout all mean that the caller checks its condition again.
     let _ = futex::wait(word, Flags::empty(), value, Some(&timeout));
 }
@@ -67,20 +67,35 @@ impl Notifier {
     /// The caller has already changed the condition.
     pub fn notify_all(&self) {
         self.sequence.fetch_add(1, SeqCst);
-        if self.waiter_count.load(SeqCst) > 0 {
+        if self.has_waiters() {
             wake_sleepers(&self.sequence, i32::MAX);
         }
     }
 
     /// Calls `poll` after each notification and each `POLL_INTERVAL`, until it returns a value.
-    pub fn wait_for<T>(&self, mut poll: impl FnMut() -> Option<T>) -> T {
+    pub fn wait_for<T>(&self, poll: impl FnMut() -> Option<T>) -> T {
+        self.wait_with_interval(|| POLL_INTERVAL, poll)
+    }
+
+    /// Returns once `is_satisfied` after a notification, or at `deadline`.
+    pub fn wait_with_deadline(&self, deadline: Instant, is_satisfied: impl Fn() -> bool) {
+        let get_remainder = || deadline.saturating_duration_since(Instant::now());
+        self.wait_with_interval(get_remainder, || (is_satisfied() || get_remainder().is_zero()).then_some(()));
+    }
+
+    /// A notified waiter counts until it gets a CPU.
+    pub fn has_waiters(&self) -> bool {
+        self.waiter_count.load(SeqCst) > 0
+    }
+
+    fn wait_with_interval<T>(&self, get_interval: impl Fn() -> Duration, mut poll: impl FnMut() -> Option<T>) -> T {
         loop {
             let sequence = self.sequence.load(SeqCst);
             if let Some(value) = poll() {
                 return value;
             }
             self.waiter_count.fetch_add(1, SeqCst);
-            sleep_while_equal(&self.sequence, sequence);
+            sleep_while_equal(&self.sequence, sequence, get_interval());
             self.waiter_count.fetch_sub(1, SeqCst);
         }
     }
@@ -109,7 +124,7 @@ impl Lock {
         }
         while self.0.swap(CONTENDED, Acquire) != UNLOCKED {
             closed.check_open()?;
-            sleep_while_equal(&self.0, CONTENDED);
+            sleep_while_equal(&self.0, CONTENDED, POLL_INTERVAL);
         }
         Ok(LockGuard(self))
     }

@@ -89,6 +89,11 @@ impl<'a> Borrower<'a> {
         result
     }
 
+    /// Without a loan, the next `receive_requests` reads the socket to the gateway.
+    pub fn has_loan(&self) -> bool {
+        self.borrowed.is_some()
+    }
+
     /// Replaces `send` on the socket to the gateway.
     pub fn send_responses(&mut self, bytes: &[u8]) -> rustix::io::Result<usize> {
         let outcome = self.borrowed.as_mut().map_or(Err(LoanEnded), |borrowed| borrowed.send_responses(bytes));

@@ -5,6 +5,8 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use branchline_metadata::records::{ComputeState, ComputeStatusRecord, ReaderPinRecord};
 use branchline_types::{ComputeId, Lsn};
+use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
 use rustix::process::{Pid, kill_process};
 use tokio_postgres::{Client, SimpleQueryMessage};
 
@@ -95,6 +97,20 @@ async fn check_reads_during(cluster: &TestCluster, reader: &Client, operation: i
     });
 }
 
+/// Requests of random lengths arrive on `reader` while earlier ones wait, or are partly received.
+async fn check_pipelined_reads(cluster: &TestCluster, reader: &Client) {
+    let check_reads = async |seed| {
+        let (writer, mut random) = (cluster.connect_to_branch("shop").await, StdRng::seed_from_u64(seed));
+        for _ in 0..200 {
+            let value = query_value(&writer, "UPDATE counter SET value = value + 1 RETURNING value").await;
+            let padding = " ".repeat(random.random_range(0..30_000) >> random.random_range(0..8));
+            let query = format!("SELECT value >= {value} FROM counter{padding}");
+            assert_eq!(query_value(reader, &query).await, "t", "seed={seed} value={value}");
+        }
+    };
+    futures::future::join_all((0..4).map(check_reads)).await;
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn one_session_reads_every_commit_through_swaps_and_a_crash() {
     let cluster = TestCluster::start().await;
@@ -105,6 +121,7 @@ async fn one_session_reads_every_commit_through_swaps_and_a_crash() {
     let list_pins = async || cluster.open_metadata().list_records::<ReaderPinRecord>(&()).await.unwrap();
     assert!(list_pins().await.iter().any(|pin| pin.holder == replica.id));
     let (reader, report) = (replica.open_session().await, replica.open_session().await);
+    check_pipelined_reads(&cluster, &reader).await;
     check_reads_during(&cluster, &reader, async {
         for _ in 0..3 {
             cluster.run_json(&["swap", "shop"]).await;

@@ -4,7 +4,6 @@
 //! rate. The feed loads all of a batch's pages in parallel instead. A batch holds whatever arrived while the previous
 //! one was loading, so the cost per record falls as the lag grows.
 
-use std::collections::HashSet;
 use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 use std::time::Duration;
@@ -23,6 +22,7 @@ use tokio::time::timeout;
 use tokio_util::sync::{CancellationToken, DropGuard};
 use tokio_util::task::AbortOnDropHandle;
 
+use super::initialized_pages::InitializedPages;
 use super::replication::{ReplyReader, SystemDescription, WalSender, accept_walreceiver};
 use super::wal_source::WalSource;
 use crate::admin::AdminSessions;
@@ -158,7 +158,8 @@ async fn run_feed(
     let mut decoder = WalDecoder::resume_at(source.start, source.control.segment_size);
     let cache_pages = source.shared.get_statistics().capacity_pages as usize;
     let window_pages = (cache_pages / WINDOW_CACHE_DIVISOR).clamp(1, MAX_WINDOW_PAGES);
-    let mut window_keys = HashSet::new();
+    let mut window_keys = foldhash::HashSet::default();
+    let mut initialized_pages = InitializedPages::default();
     let mut window_start = source.start.lsn;
     let mut keys = Vec::new();
     loop {
@@ -192,7 +193,10 @@ async fn run_feed(
                 apply_file_change(&record, &source, progress)?;
                 for block in record.iterate_blocks() {
                     let key = Key::for_page(block.file, block.block);
-                    if window_keys.insert(key) && !block.will_initialize && block.image.is_none() {
+                    let is_new_in_window = window_keys.insert(key);
+                    if block.will_initialize || block.image.is_some() {
+                        initialized_pages.insert_key(key);
+                    } else if is_new_in_window && !initialized_pages.has_key(&key) {
                         keys.push(key);
                     }
                 }
@@ -212,6 +216,8 @@ async fn run_feed(
             if let Some(window_end) = window_end {
                 wait_for_replay(progress, std::mem::replace(&mut window_start, window_end)).await?;
                 window_keys.clear();
+                let statistics = source.shared.get_statistics();
+                initialized_pages.expire_keys(statistics.admission_count, statistics.capacity_pages);
             }
         }
     }

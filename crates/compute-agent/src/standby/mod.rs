@@ -3,6 +3,7 @@
 
 mod failover;
 mod feed;
+mod initialized_pages;
 mod maintenance;
 mod promotion;
 mod replica;

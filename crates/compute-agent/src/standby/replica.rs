@@ -145,6 +145,7 @@ impl ReadReplica<'_> {
             let read_index = streams.get_latest_read_index();
             standby.observe_head(read_index);
             self.check_server(standby, own_limits)?;
+            server.poll_huge_pages(read_index.0.saturating_sub(standby.start_lsn.0));
             if standby.feed.take_configuration_change() {
                 server.postmaster.send_signal(Signal::HUP);
             }

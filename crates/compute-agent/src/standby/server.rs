@@ -62,7 +62,9 @@ const STANDBY_SETTINGS: [(&str, &str); 17] = [
 ];
 
 /// They override `STANDBY_SETTINGS`.
-const REPLICA_SETTINGS: [(&str, &str); 3] = [
+const REPLICA_SETTINGS: [(&str, &str); 4] = [
+    // The walreceiver then replies once for each batch, when replay has applied it, instead of three times.
+    ("wal_receiver_status_interval", "0"),
     ("recovery_target_timeline", "latest"),
     // Every new request waits while replay waits for a conflicting reader.
     ("max_standby_streaming_delay", "100ms"),
@@ -228,8 +230,14 @@ impl Standby {
     /// Tells whether a new start at the log's head would be current sooner than this server. That bounds the lag when
     /// the primary's backends together write faster than one process can replay.
     pub fn has_fallen_behind(&self) -> bool {
-        let lag = self.lag_marker.lock().get_lag(self.feed.get_progress().replay_lsn);
+        let lag = self.lag_marker.lock().get_lag(self.get_replay_lsn());
         self.warming_time.get().is_some_and(|&warming_time| lag > MIN_RESTART_LAG.max(2 * warming_time))
+    }
+
+    /// A replica's walreceiver replies only when replay runs out of WAL, but its startup process publishes each page.
+    fn get_replay_lsn(&self) -> Lsn {
+        let shared = &self.server.shared;
+        if shared.is_replica() { shared.get_committed_lsn() } else { self.feed.get_progress().replay_lsn }
     }
 
     /// The first WAL page is partly fabricated. After a promotion in it, WAL senders would read it from the WAL buffers.
@@ -238,7 +246,7 @@ impl Standby {
     }
 
     pub(super) fn observe_head(&self, head_lsn: Lsn) {
-        self.lag_marker.lock().observe_head(self.feed.get_progress().replay_lsn, head_lsn);
+        self.lag_marker.lock().observe_head(self.get_replay_lsn(), head_lsn);
         if self.server.warmer.get_progress().is_complete {
             self.warming_time.get_or_init(|| self.started_at.elapsed());
         }

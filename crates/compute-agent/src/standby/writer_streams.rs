@@ -27,6 +27,8 @@ use crate::replica_protocol::{HEARTBEAT_INTERVAL, ReplicaMessage, SILENCE_TIMEOU
 
 /// Bounds the primary's cost for each replica. Rounds overlap, so a request waits for no earlier round's answer.
 const MIN_ROUND_INTERVAL: Duration = Duration::from_micros(150);
+/// While requests queue for replay or a CPU, rounds start this far apart. Each costs the replica about seven wakeups.
+const BACKLOG_ROUND_INTERVAL: Duration = Duration::from_millis(2);
 const RECONNECTION_DELAY: Duration = Duration::from_millis(50);
 
 #[derive(Default)]
@@ -174,6 +176,7 @@ impl Stream {
     fn send_messages(&self, writer: &mut FrameWriter, is_writing: &AtomicBool) -> Result<()> {
         let Follower { server, xmin, .. } = &*self.follower;
         let (mut sent_round, mut sent_xmin, mut feedback_time) = (0, 0, Instant::now());
+        let (rounds, mut round_time) = (server.get_read_rounds(), Instant::now());
         while !self.stop.is_cancelled() {
             let is_feedback_due = || xmin.load(SeqCst) != sent_xmin || feedback_time.elapsed() >= HEARTBEAT_INTERVAL;
             if is_feedback_due() {
@@ -181,10 +184,12 @@ impl Stream {
                 writer.send_message(&ReplicaMessage::Feedback { xmin: sent_xmin })?;
             } else if !is_writing.load(SeqCst) {
                 thread::park_timeout(HEARTBEAT_INTERVAL);
-            } else if let Some(round) = server.get_read_rounds().start_round(sent_round, is_feedback_due) {
+            } else if let Some(round) = rounds.wait_for_request(sent_round, is_feedback_due) {
+                thread::sleep(MIN_ROUND_INTERVAL.saturating_sub(round_time.elapsed()));
+                rounds.wait_for_backlog(round_time + BACKLOG_ROUND_INTERVAL);
+                rounds.start_round(round);
+                (sent_round, round_time) = (round, Instant::now());
                 writer.send_message(&ReplicaMessage::GetReadIndex { round })?;
-                sent_round = round;
-                thread::sleep(MIN_ROUND_INTERVAL);
             }
         }
         Ok(())

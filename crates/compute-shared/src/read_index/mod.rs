@@ -9,6 +9,7 @@ mod tests;
 
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::{AtomicU32, AtomicU64};
+use std::time::Instant;
 
 use branchline_types::Lsn;
 use zerocopy::FromBytes;
@@ -36,6 +37,11 @@ pub struct ReadRounds {
     requested_round: AtomicU64,
     started_round: AtomicU64,
     request: Notifier,
+    answered_round: AtomicU64,
+    /// Announces the end of `has_backlog`.
+    backlog_end: Notifier,
+    /// The startup process and the walreceiver.
+    replay_pids: [AtomicU32; 2],
     replay_lsn: AtomicLsn,
     pending_indexes: [PendingIndex; MAX_PENDING_INDEXES],
     admitted_round: AtomicU64,
@@ -59,20 +65,41 @@ impl ReadRounds {
     /// Returns false once `is_cancelled`, which it evaluates after each signal and at least every 100 ms.
     pub fn wait_for_admission(&self, round: u64, is_cancelled: impl Fn() -> bool) -> bool {
         let poll = || if self.is_admitted(round) { Some(true) } else { is_cancelled().then_some(false) };
-        self.get_admission_notifier(round).wait_for(poll)
+        let is_admitted = self.get_admission_notifier(round).wait_for(poll);
+        if self.backlog_end.has_waiters() && !self.has_backlog() {
+            self.backlog_end.notify_all();
+        }
+        is_admitted
     }
 
-    /// Waits for a request of a round after `previous_round`, and returns that round. The caller then asks for its index.
-    pub fn start_round(&self, previous_round: u64, is_cancelled: impl Fn() -> bool) -> Option<u64> {
-        let round = self.request.wait_for(|| match self.requested_round.load(SeqCst) {
+    /// Tells whether requests that have their read index still wait, for replay or for a CPU.
+    fn has_backlog(&self) -> bool {
+        let admitted_round = self.admitted_round.load(SeqCst);
+        // The notifiers of earlier rounds are in use by pending ones.
+        let first_round = (self.requested_round.load(SeqCst) + 1).saturating_sub(ADMISSION_NOTIFIER_COUNT as u64);
+        self.answered_round.load(SeqCst) > admitted_round
+            || (first_round..=admitted_round).any(|round| self.get_admission_notifier(round).has_waiters())
+    }
+
+    /// A new round would only take CPU time from the backlog, and a later one serves more requests.
+    pub fn wait_for_backlog(&self, deadline: Instant) {
+        self.backlog_end.wait_with_deadline(deadline, || !self.has_backlog());
+    }
+
+    /// Waits for a request of a round after `previous_round`, and returns that round.
+    pub fn wait_for_request(&self, previous_round: u64, is_cancelled: impl Fn() -> bool) -> Option<u64> {
+        self.request.wait_for(|| match self.requested_round.load(SeqCst) {
             round if round > previous_round => Some(Some(round)),
             _ => is_cancelled().then_some(None),
-        })?;
-        self.started_round.fetch_max(round, SeqCst);
-        Some(round)
+        })
     }
 
-    /// `lsn` was requested after `start_round` had returned `round`.
+    /// Later requests join the next round. The caller then asks for the index of `round`.
+    pub fn start_round(&self, round: u64) {
+        self.started_round.fetch_max(round, SeqCst);
+    }
+
+    /// `lsn` was requested after `start_round(round)`.
     pub fn publish_read_index(&self, round: u64, lsn: Lsn) {
         let get_round = |index: &&PendingIndex| index.round.load(SeqCst);
         let free_index = self.pending_indexes.iter().find(|index| self.is_admitted(get_round(index)));
@@ -80,6 +107,7 @@ impl ReadRounds {
         let index = index.expect("the array is not empty");
         index.lsn.advance_to(lsn);
         index.round.fetch_max(round, SeqCst);
+        self.answered_round.fetch_max(round, SeqCst);
         self.admit_rounds();
     }
 
@@ -125,6 +153,18 @@ impl SharedServer {
     pub fn publish_replay_lsn(&self, lsn: Lsn) {
         self.set_committed_lsn(lsn);
         self.get_read_rounds().publish_replay_lsn(lsn);
+    }
+
+    pub fn set_replay_pid(&self, is_walreceiver: bool, pid: u32) {
+        let own_pid = &self.get_read_rounds().replay_pids[usize::from(is_walreceiver)];
+        if own_pid.load(SeqCst) != pid {
+            own_pid.store(pid, SeqCst);
+        }
+    }
+
+    /// Tells whether every request of a replica waits for the process `pid`.
+    pub fn is_replay_process(&self, pid: u32) -> bool {
+        self.is_replica() && self.get_read_rounds().replay_pids.iter().any(|known_pid| known_pid.load(SeqCst) == pid)
     }
 
     pub fn set_has_replicas(&self, has_replicas: bool) {

@@ -404,7 +404,11 @@ export_functions! {
     fn [recv] (socket: c_int, buffer: *mut c_void, count: usize, flags: c_int) -> isize {
         let no_address = ptr::null_mut::<c_void>();
         let borrow_buffer = || slice::from_raw_parts_mut(buffer.cast(), count);
-        let result = match use_borrower(socket, |borrower| borrower.receive_requests(borrow_buffer())) {
+        let mut has_loan = false;
+        let result = match use_borrower(socket, |borrower| {
+            has_loan = borrower.has_loan();
+            borrower.receive_requests(borrow_buffer())
+        }) {
             Some(result) => convert_result(result.map_err(Into::into)),
             None => syscall(libc::SYS_recvfrom, socket, buffer, count, flags, no_address, no_address),
         };
@@ -415,7 +419,7 @@ export_functions! {
             crate::login_origin::check_login(socket);
         }
         if result > 0 && find_server().is_some() {
-            admit_input(socket);
+            admit_input(socket, result as u64, has_loan);
             check_lease(socket);
         }
         if result == 0 && find_client_socket() == Some(socket) {

@@ -7,6 +7,7 @@
 
 use std::cell::Cell;
 use std::ffi::c_int;
+use std::os::fd::BorrowedFd;
 use std::time::{Duration, Instant};
 
 use crate::backend::get_replay_lsn;
@@ -22,6 +23,8 @@ const ADMISSION_TIMEOUT: Duration = Duration::from_secs(10);
 thread_local! {
     /// This process has a client's startup packet, and began its login on a replica.
     static IS_REPLICA_SESSION: Cell<bool> = const { Cell::new(false) };
+    /// This many of the client socket's unread bytes had arrived before the last admitted round was joined.
+    static ADMITTED_BYTE_COUNT: Cell<u64> = const { Cell::new(0) };
 }
 
 /// Runs after a client's startup packet, before any catalog is read. Cancel requests and probes have ended by then.
@@ -36,10 +39,23 @@ pub fn begin_login() {
     wait_for_read_index();
 }
 
-/// Runs after bytes were received on `socket`.
-pub fn admit_input(socket: c_int) {
-    if IS_REPLICA_SESSION.get() && find_client_socket() == Some(socket) {
+/// Runs after `byte_count` bytes were received for `socket`. With `has_loan`, they can come from another socket.
+///
+/// One wait also admits the bytes that are still in the socket, because OpenSSL reads a record's header and body separately.
+pub fn admit_input(socket: c_int, byte_count: u64, has_loan: bool) {
+    if !IS_REPLICA_SESSION.get() || find_client_socket() != Some(socket) {
+        return;
+    }
+    let admitted_count = ADMITTED_BYTE_COUNT.take();
+    if has_loan {
         wait_for_read_index();
+    } else if byte_count <= admitted_count {
+        ADMITTED_BYTE_COUNT.set(admitted_count - byte_count);
+    } else {
+        // SAFETY: PostgreSQL never closes the socket.
+        let unread_count = rustix::io::ioctl_fionread(unsafe { BorrowedFd::borrow_raw(socket) }).unwrap_or(0);
+        wait_for_read_index();
+        ADMITTED_BYTE_COUNT.set(unread_count);
     }
 }
 
@@ -71,9 +87,13 @@ fn can_repeat_request() -> bool {
 
 /// Runs before the process reads a file or sleeps. For the startup process that is each WAL page, and the end of the WAL.
 pub fn publish_replay_progress() {
-    if read_global!(MyBackendType) == sys::B_STARTUP
+    let is_walreceiver = read_global!(MyBackendType) == sys::B_WAL_RECEIVER;
+    if (is_walreceiver || read_global!(MyBackendType) == sys::B_STARTUP)
         && let Some(server) = find_server().filter(|server| server.is_replica())
     {
-        server.publish_replay_lsn(get_replay_lsn());
+        server.set_replay_pid(is_walreceiver, read_global!(MyProcPid) as u32);
+        if !is_walreceiver {
+            server.publish_replay_lsn(get_replay_lsn());
+        }
     }
 }
