@@ -1,6 +1,7 @@
 """Neither a bulk statement nor a stopped ingest takes the log from short transactions."""
 
 import re
+import subprocess
 
 from reproductions.harness import (
     assert_equal,
@@ -15,6 +16,7 @@ from reproductions.harness import (
 )
 from reproductions.support.databases import FAST_STORAGE_FLAGS
 from reproductions.support.nodes import pause_processes
+from reproductions.support.stock import get_program_path
 
 ROUND_TRIP_SECONDS = 0.1
 BULK_MEGABYTES = 20
@@ -56,15 +58,22 @@ def check_file_copy_during_object_store_outage_does_not_throttle_transactions(co
     cluster = context.start_cluster(*FAST_STORAGE_FLAGS, "--page-servers", 1, "--compute-agents", 1)
     uri = cluster.create_database("shop")
     connection, copy_connection = context.open_connection(uri), open_connection(uri)
-    count_directories = "SELECT count(*) FROM pg_ls_dir('base')"
     write_megabytes = (
         "SELECT count(pg_logical_emit_message(true, 'test', repeat('x', 1 << 20))) FROM generate_series(1, {})"
     )
     # These load the catalog pages that the later statements need.
     run_statement(copy_connection, "CREATE DATABASE first STRATEGY file_copy")
     run_statement(connection, write_megabytes.format(1))
-    directory_count = run_statement(connection, count_directories)
+    # It returns once the first copy is ingested and uploaded. Otherwise the outage could stop that copy instead.
+    cluster.require_command("gc", "shop")
+    [(start_lsn,)] = run_statement(connection, "SELECT pg_current_wal_insert_lsn()::text")
+    wal_directory = f"/proc/{cluster.get_compute('shop/main')['pid']}/cwd/pg_wal"
     log_path = cluster.directory / "logs" / "compute-agent-1.log"
+
+    def has_copy_record():
+        """A query could miss the cache, and would then wait for the stopped ingest."""
+        command = [get_program_path("pg_waldump"), "--path", wal_directory, "--start", start_lsn, "--rmgr", "Database"]
+        return "CREATE_FILE_COPY" in subprocess.run(command, capture_output=True, text=True, check=False).stdout
 
     def list_limits():
         return re.findall(r"limiting the WAL rate.*bytes_per_second\D+(\d+)", log_path.read_text())
@@ -73,10 +82,10 @@ def check_file_copy_during_object_store_outage_does_not_throttle_transactions(co
         has_fault = wait_until(lambda: cluster.get_registered_nodes()["page-server-1"]["faults"], 60)
         require_condition(has_fault, "page-server-1 reports no fault")
         if context.should_inject_fault:
-            # The statement does not return during the outage.
+            # The statement may not return during the outage.
             start_thread(try_statement, copy_connection, "CREATE DATABASE second STRATEGY file_copy")
-            has_begun = wait_until(lambda: run_statement(connection, count_directories) != directory_count, 60)
-            require_condition(has_begun, "the copy has no directory")
+            # Only WAL after the record counts as lag. PostgreSQL writes the record after it has copied all files.
+            require_condition(wait_until(has_copy_record, 60), f"the WAL after {start_lsn=} has no CREATE_FILE_COPY")
         assert_equal("messages", run_statement(connection, write_megabytes.format(200)), [(200,)])
         if context.should_inject_fault:
             require_condition(wait_until(list_limits, 30), "the ingest has not stopped")

@@ -24,7 +24,7 @@ struct LagPolicy {
     /// Limiting starts at half of it.
     target_lag_bytes: u64,
     min_bytes_per_second: u64,
-    /// The limit while the consumer makes no progress at all.
+    /// The limit while the consumer advances by less than `MIN_PROGRESS_BYTES` in `rate_window`.
     stalled_bytes_per_second: u64,
     /// A shard that has just moved makes no progress at first, and the archive grows by whole objects. A shorter
     /// measurement would impose the floor.
@@ -50,6 +50,8 @@ const OUTAGE_INGEST_POLICY: LagPolicy =
     LagPolicy { stalled_bytes_per_second: ARCHIVE_POLICY.stalled_bytes_per_second, ..INGEST_POLICY };
 /// At any lag, a writer may use this fraction of a consumer's rate. The rest reduces the lag.
 const MIN_RATE_FRACTION: f64 = 0.5;
+/// The last records before the one that stops a consumer do not measure its rate.
+const MIN_PROGRESS_BYTES: u64 = 64 << 10;
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 const POLL_TIMEOUT: Duration = Duration::from_millis(500);
 
@@ -77,7 +79,7 @@ impl ProgressHistory {
         let (start_time, start_lsn) = self.0[0];
         let lag_bytes = committed_lsn.0.saturating_sub(consumed_lsn.0);
         (time - start_time >= policy.rate_window && lag_bytes > policy.target_lag_bytes / 2).then(|| {
-            if consumed_lsn == start_lsn {
+            if consumed_lsn - start_lsn < MIN_PROGRESS_BYTES {
                 return policy.stalled_bytes_per_second;
             }
             let rate = (consumed_lsn - start_lsn) as f64 / (time - start_time).as_secs_f64();
@@ -225,6 +227,14 @@ mod tests {
         assert_eq!(simulation.run_for(600, 16, 0), 16);
         assert_eq!(simulation.run_for(600, 78, 0), 78);
         assert_eq!(simulation.run_for(60, 500, 0), ARCHIVE_POLICY.stalled_bytes_per_second / MEGABYTE);
+    }
+
+    #[test]
+    fn last_records_before_an_outage_stops_a_shard_do_not_impose_the_floor() {
+        let (mut history, time, policy) = (ProgressHistory::default(), Instant::now(), &OUTAGE_INGEST_POLICY);
+        history.compute_limit(policy, time, Lsn(1000), Lsn(40 * MEGABYTE));
+        let limit = history.compute_limit(policy, time + policy.rate_window, Lsn(9000), Lsn(200 * MEGABYTE));
+        assert_eq!(limit, Some(policy.stalled_bytes_per_second));
     }
 
     #[test]
