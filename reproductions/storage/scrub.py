@@ -2,7 +2,15 @@
 
 from datetime import datetime
 
-from reproductions.harness import assert_equal, assert_true, define_case, require_condition, run_query, wait_until
+from reproductions.harness import (
+    assert_equal,
+    assert_true,
+    define_case,
+    require_condition,
+    run_query,
+    start_thread,
+    wait_until,
+)
 from reproductions.storage.layers import CHECKSUM_QUERY, CREATE_TABLE, Bucket, wait_for_checksum
 from reproductions.support.databases import FAST_ARCHIVING, FAST_STORAGE_FLAGS
 
@@ -134,6 +142,28 @@ def check_verify_reports_and_restores_redundant_copies(context):
     for suffix in (".indexes", ".manifest", ".manifest-copy"):
         assert_outcomes(suffix, [(1, {"copy"}), (0, {"copy"}), (0, set())])
     assert_outcomes((".manifest", ".manifest-copy"), [(1, {"layer"})] * 3)
+
+
+@define_case(timeout_seconds=180)
+def check_verify_continues_after_a_split_and_a_restart(context):
+    """Trigger: while a step waits for a corrupt layer, its shard splits and its page server restarts. Control: only the restart."""
+    orders = StoredOrders(context, is_versioned=False)
+    cluster = orders.cluster
+    proxy = cluster.start_proxy("http", "object-store-1", ["page-server-1"])
+    orders.bucket.corrupt_object(orders.layer_key)
+    proxy.set_rules({"action": "stall", "method": "GET", "path": orders.layer_key})
+    verification = start_thread(cluster.run_command, "verify", "shop", "--repair")
+    require_condition(wait_until(lambda: proxy.get_request_counts()["stall GET"], 60), "no step read the layer")
+    if context.should_inject_fault:
+        cluster.require_command("database", "update", "shop", "--shards", 2)
+        is_split = wait_until(lambda: cluster.require_command("database", "show", "shop")["shard_count"] == 2, 60)
+        require_condition(is_split, "the shard has not split")
+    cluster.kill_node("page-server-1")
+    cluster.start_node("page-server-1")  # It no longer uses the proxy.
+    result = verification.result()
+    assert_true(result.exit_code == 0, f"verify: {result}")
+    exit_code, result = orders.run_verification()
+    assert_equal("outcome of the next verify", (exit_code, result["damages"]), (0, {}))
 
 
 @define_case(timeout_seconds=240)

@@ -8,18 +8,21 @@ use branchline_metadata::records::{ArchiveRecord, BranchRecord, ShardMapRecord};
 use branchline_objects::build_probe_path;
 use branchline_rpc::Call;
 use branchline_rpc::calls::scrub::{DamageReport, ListTablesInRanges, ScrubArchive, ScrubLayers, ScrubReport};
-use branchline_types::{BranchId, DatabaseId, Error, ErrorKind, LogPosition, Result, ShardId};
+use branchline_types::{BranchId, DatabaseId, Error, ErrorKind, Generation, LogPosition, Result, ShardId};
 use futures::future::try_join_all;
 use object_store::{ObjectStoreExt, PutPayload};
+use tokio::time::Instant;
 
 use crate::api::{Damage, DamageKind, Verification};
 use crate::computes::call_started_server;
-use crate::controller::{Controller, retry_until_timeout};
+use crate::controller::{Controller, RETRY_DELAY, retry_until_timeout};
 use crate::names;
 
 /// A step can rebuild a layer.
 const STEP_TIMEOUT: Duration = Duration::from_secs(3600);
 const RETRY_TIMEOUT: Duration = Duration::from_secs(30);
+/// It ends a step that crashes each of its page servers.
+const MAX_FAILED_GENERATIONS: usize = 16;
 const CATALOG_TIMEOUT: Duration = Duration::from_secs(30);
 
 pub async fn verify_database(
@@ -57,16 +60,16 @@ async fn verify_branch(
     // The archive comes first, because the repair of a layer reads it.
     if let Some(archive) = controller.metadata.get_record::<ArchiveRecord>(&branch).await? {
         let build_step =
-            |cursor| (cursor < archive.end.get_lsn()).then_some(ScrubArchive { branch, cursor, should_repair });
-        let (byte_count, reports) = run_pass(controller, map.database, map.shards[0].id, build_step).await?;
+            |_, cursor| (cursor < archive.end.get_lsn()).then_some(ScrubArchive { branch, cursor, should_repair });
+        let (byte_count, reports) = run_pass(controller, map.database, None, build_step).await?;
         verification.archive_bytes += byte_count;
         verification
             .damages
             .extend(reports.iter().map(|report| describe_damage(controller, branch, DamageKind::Archive, report)));
     }
     let passes = map.shards.iter().map(|shard| {
-        run_pass(controller, map.database, shard.id, |cursor| {
-            Some(ScrubLayers { branch, shard: shard.id, cursor, should_repair })
+        run_pass(controller, map.database, Some(shard.id), |shard, cursor| {
+            Some(ScrubLayers { branch, shard, cursor, should_repair })
         })
     });
     let mut has_catalogs = true;
@@ -88,29 +91,49 @@ async fn verify_branch(
     Ok(())
 }
 
-/// Sends each step to the shard's current owner. Returns the bytes read, and one report for each damaged object.
-async fn run_pass<Cursor: Default, C: Call<Response = ScrubReport<Cursor>>>(
+/// Sends each step to the shard's current owner. After a split, each half continues from the same cursor.
+///
+/// Without `shard`, any page server can serve the steps. Returns the bytes read, and one report for each damaged object.
+async fn run_pass<Cursor: Copy + Default, C: Call<Response = ScrubReport<Cursor>>>(
     controller: &Controller,
     database: DatabaseId,
-    shard: ShardId,
-    build_step: impl Fn(Cursor) -> Option<C>,
+    shard: Option<ShardId>,
+    build_step: impl Fn(ShardId, Cursor) -> Option<C>,
 ) -> Result<(u64, Vec<DamageReport>)> {
-    let (mut cursor, mut byte_count, mut reports) = (Some(Cursor::default()), 0, BTreeMap::new());
-    while let Some(step) = cursor.and_then(&build_step) {
-        let call_owner = || async {
-            let map = controller.metadata.get_required::<ShardMapRecord>(&database).await?;
-            let owner = map.shards.iter().find(|current| current.id == shard);
-            let owner = owner.ok_or_else(|| Error::internal(format!("shard {shard} has split; repeat the command")))?;
-            let result = tokio::select! {
-                result = controller.call_node(&owner.node, &step, STEP_TIMEOUT) => result,
-                () = controller.nodes.wait_until(|_| (!controller.is_reachable(&owner.node)).then_some(())) => {
-                    Err(Error::unavailable(format!("{} is unreachable", owner.node)))
-                }
-            };
-            result.map_err(|error| if error.kind == ErrorKind::Fenced { Error::unavailable(error) } else { error })
+    let (mut positions, mut byte_count, mut reports) = (vec![(shard, Cursor::default())], 0, BTreeMap::new());
+    let mut retry_timer = RetryTimer::default();
+    while let Some((shard, cursor)) = positions.pop() {
+        let load_map = || controller.metadata.get_required::<ShardMapRecord>(&database);
+        let map = retry_until_timeout(RETRY_TIMEOUT, load_map).await?;
+        let Some(owner) = map.shards.iter().find(|current| shard.is_none_or(|id| current.id == id)) else {
+            let parts = map.shards.iter().filter(|current| shard.is_some_and(|id| current.split_from.contains(&id)));
+            let parts: Vec<_> = parts.map(|part| (Some(part.id), cursor)).collect();
+            if parts.is_empty() {
+                return Err(Error::internal(format!("the shard map has neither shard={shard:?} nor its halves")));
+            }
+            positions.extend(parts);
+            continue;
         };
-        let step_report = retry_until_timeout(RETRY_TIMEOUT, call_owner).await?;
-        (cursor, byte_count) = (step_report.cursor, byte_count + step_report.byte_count);
+        let Some(step) = build_step(owner.id, cursor) else { continue };
+        let result = tokio::select! {
+            result = controller.call_node(&owner.node, &step, STEP_TIMEOUT) => result,
+            () = controller.nodes.wait_until(|_| (!controller.is_reachable(&owner.node)).then_some(())) => {
+                Err(Error::unavailable(format!("{} is unreachable", owner.node)))
+            }
+        };
+        let result =
+            result.map_err(|error| if error.kind == ErrorKind::Fenced { Error::unavailable(error) } else { error });
+        let step_report = match result {
+            Err(error) if error.is_retryable() && retry_timer.record_failure(owner.generation, Instant::now()) => {
+                positions.push((shard, cursor));
+                tokio::time::sleep(RETRY_DELAY).await;
+                continue;
+            }
+            result => result?,
+        };
+        retry_timer = RetryTimer::default();
+        positions.extend(step_report.cursor.map(|cursor| (shard, cursor)));
+        byte_count += step_report.byte_count;
         for report in step_report.damages {
             match reports.entry((report.start.lsn, report.message.clone())) {
                 Entry::Vacant(entry) => _ = entry.insert(report),
@@ -119,6 +142,20 @@ async fn run_pass<Cursor: Default, C: Call<Response = ScrubReport<Cursor>>>(
         }
     }
     Ok((byte_count, reports.into_values().collect()))
+}
+
+/// Limits the retries of one step to `RETRY_TIMEOUT` from its first failure in each generation of the shard.
+#[derive(Default)]
+struct RetryTimer {
+    first_failures: BTreeMap<Generation, Instant>,
+}
+
+impl RetryTimer {
+    /// Returns true if the step may be repeated.
+    fn record_failure(&mut self, generation: Generation, time: Instant) -> bool {
+        let first_time = *self.first_failures.entry(generation).or_insert(time);
+        time - first_time < RETRY_TIMEOUT && self.first_failures.len() <= MAX_FAILED_GENERATIONS
+    }
 }
 
 fn describe_damage(controller: &Controller, branch: BranchId, kind: DamageKind, report: &DamageReport) -> Damage {
@@ -134,5 +171,21 @@ fn describe_damage(controller: &Controller, branch: BranchId, kind: DamageKind, 
         start_time: get_time(report.start),
         end_time: get_time(report.end),
         tables: None,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn retries_count_from_the_first_failure_of_each_generation() {
+        let (mut timer, mut time) = (RetryTimer::default(), Instant::now());
+        for generation in (1..=MAX_FAILED_GENERATIONS as u64).map(Generation) {
+            time += STEP_TIMEOUT;
+            let results = [0, 1, 2].map(|step| timer.record_failure(generation, time + RETRY_TIMEOUT * step / 2));
+            assert_eq!(results, [true, true, false], "generation={generation}");
+        }
+        assert!(!timer.record_failure(Generation(0), time));
     }
 }
