@@ -8,6 +8,8 @@ import time
 from collections.abc import Callable
 from pathlib import Path
 
+import psycopg
+
 from benchmarks.storage.support import (
     MEGABYTE,
     print_measures,
@@ -24,6 +26,7 @@ from reproductions.harness import (
     kill_processes,
     open_connection,
     require_condition,
+    require_equal,
     run_query,
     run_statement,
     start_thread,
@@ -112,6 +115,12 @@ def split_shards(cluster: Cluster) -> None:
     require_condition(is_split, "the database has under 16 shards")
 
 
+def read_cold_rows(connection: psycopg.Connection) -> object:
+    run_statement(connection, "SELECT pg_buffercache_evict_relation('undamaged')")
+    run_statement(connection, "SET branchline.run_task = evict_pages")
+    return try_statement(connection, "SELECT count(*) FROM undamaged")
+
+
 def measure_lost_layer(cluster: Cluster) -> None:
     """Delete the largest layer, whose WAL has expired, and read a table that it does not hold."""
     paths = find_paths(cluster.get_data_directory("object-store-1"), "objects/*/databases/**/*.layer/*/part.1")
@@ -119,14 +128,14 @@ def measure_lost_layer(cluster: Cluster) -> None:
     with open_connection(uri) as connection:
         run_statement(connection, "CREATE EXTENSION pg_buffercache")
         run_statement(connection, "CREATE TABLE undamaged AS SELECT generate_series(1, 10000)")
+        # The layer can hold catalog pages, so the session first loads those that its statements need.
+        require_equal("rows before the loss", read_cold_rows(connection), [(10000,)])
         shutil.rmtree(layer_directory)
         replace_nodes(cluster, cluster.list_nodes("page-server"))
         repair = start_thread(cluster.run_command, "verify", "large", "--repair", timeout_seconds=3600)
         results = []
         while not wait_until(repair.done, 0.5):
-            run_statement(connection, "SELECT pg_buffercache_evict_relation('undamaged')")
-            run_statement(connection, "SET branchline.run_task = evict_pages")
-            results.append(try_statement(connection, "SELECT count(*) FROM undamaged"))
+            results.append(read_cold_rows(connection))
     failure_count = len(results) - results.count([(10000,)])
     print_measures("lost layer", reads=len(results), failed_reads=failure_count, verify=str(repair.result()))
 

@@ -701,6 +701,33 @@ def check_old_lost_layer_stops_no_ingest_after_few_large_transactions(context):
     assert_equal(f"failed reads of a table without a page in the {len(lost_keys)} lost layers", results[:-1][:1], [])
 
 
+@define_case(timeout_seconds=180)
+def check_lost_layer_with_the_ingest_state_stops_no_ingest(context):
+    """Trigger: the first state, which has no WAL, loses its layers before ingest has copied its state. Control: no loss."""
+    cluster = context.start_cluster("--page-servers", 1, *FAST_STORAGE_FLAGS)
+    uri, bucket = cluster.create_database("shop", "--shards", 1, "--set=autovacuum=off"), Bucket(cluster)
+    first_layers, connection = bucket.list_layers(), context.open_connection(uri)
+    run_statement(connection, "CREATE EXTENSION pg_buffercache; CREATE TABLE items (id int)")
+
+    def insert_and_count_cold_items():
+        run_statement(connection, "INSERT INTO items SELECT generate_series(1, 1000)")
+        run_statement(connection, "SELECT pg_buffercache_evict_relation('items')")
+        run_statement(connection, "SET branchline.run_task = evict_pages")
+        return try_statement(connection, "SELECT count(*) FROM items")
+
+    # The session then has the catalog pages that it needs, which the lost layers hold.
+    require_equal("rows before the loss", insert_and_count_cold_items(), [(1000,)])
+    cluster.require_command("gc", "shop")
+    cluster.kill_node("page-server-1")
+    require_condition(
+        first_layers and first_layers.keys() <= bucket.list_layers().keys(), f"gc replaced {first_layers=}"
+    )
+    for key in first_layers if context.should_inject_fault else []:
+        bucket.send_request("DELETE", key)
+    cluster.start_node("page-server-1")
+    assert_equal("rows after the loss", insert_and_count_cold_items(), [(2000,)])
+
+
 @define_case(timeout_seconds=150)
 def check_first_state_is_restored_from_earlier_object_versions(context):
     """The bucket keeps versions. Trigger: the first state, which has no WAL, loses its layers and gets a corrupt run

@@ -11,7 +11,7 @@
 use std::ops::RangeInclusive;
 
 use branchline_page_protocol::SLRU_KEY_KIND;
-use branchline_page_store::Materializer;
+use branchline_page_store::{KeyRange, Materializer};
 use branchline_postgres_format::{DatabaseDirectory, Page};
 use branchline_types::{Error, Key, KeyKind, Lsn, PAGE_SIZE, RelationFork, Result, ShardFilter};
 
@@ -19,6 +19,7 @@ use crate::state::slru_patch;
 
 const SHARD_DOCUMENT_KIND: KeyKind = KeyKind(3);
 const CLUSTER_DOCUMENT_KIND: KeyKind = KeyKind(4);
+pub const HISTORY_KIND: KeyKind = KeyKind(5);
 
 const fn get_document_key(kind: KeyKind, index: u32) -> Key {
     Key { kind, tablespace: 0, database: 0, relation: index, fork: 0, block: 0 }
@@ -32,6 +33,19 @@ pub const FILES_KEY: Key = get_document_key(CLUSTER_DOCUMENT_KIND, 1);
 pub const SUBTRANSACTIONS_KEY: Key = get_document_key(CLUSTER_DOCUMENT_KIND, 2);
 pub const DOCUMENT_KEYS: [Key; 5] =
     [RELATIONS_KEY, DATABASE_COMMANDS_KEY, TRANSACTIONS_KEY, FILES_KEY, SUBTRANSACTIONS_KEY];
+
+/// They contain every key that ingest reads at its start.
+const INGEST_STATE_RANGES: [KeyRange; 4] = [
+    KeyRange { first: RELATIONS_KEY, last: Key { kind: CLUSTER_DOCUMENT_KIND, ..KeyRange::ALL.last } },
+    get_history_range(0),
+    get_history_range(6),
+    get_history_range(9),
+];
+
+const fn get_history_range(relation: u32) -> KeyRange {
+    let first = get_document_key(HISTORY_KIND, relation);
+    KeyRange { first, last: Key { block: u32::MAX, ..first } }
+}
 
 pub fn get_fork_range(file: RelationFork, first_block: u32) -> RangeInclusive<Key> {
     Key::for_page(file, first_block)..=Key::for_page(file, u32::MAX)
@@ -84,6 +98,10 @@ impl Materializer for ShardMaterializer {
 
     fn is_value_bounded(&self, key: &Key) -> bool {
         is_page_key(key)
+    }
+
+    fn get_duplicated_ranges(&self) -> &[KeyRange] {
+        &INGEST_STATE_RANGES
     }
 
     fn is_key_owned(&self, key: &Key) -> bool {

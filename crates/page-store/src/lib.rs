@@ -47,6 +47,7 @@
 //! ```
 
 mod batch;
+mod block_copies;
 mod branch;
 mod bulk_load;
 mod config;

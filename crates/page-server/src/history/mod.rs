@@ -33,7 +33,7 @@ mod unindexed_runs;
 mod xids;
 
 use branchline_page_store::{Branch, ReadClass, ValueKind, WriteBatch};
-use branchline_types::{BranchId, Error, Key, KeyKind, Lsn, Result, Timestamp};
+use branchline_types::{BranchId, Error, Key, Lsn, Result, Timestamp};
 pub use forks::describe_fork;
 pub use recorder::HistoryRecorder;
 pub use rewinds::{has_unfinished_prepared, list_sequence_rewinds};
@@ -43,8 +43,8 @@ use serde::{Deserialize, Serialize};
 pub use xids::{find_prepared_xid, get_next_xid, widen_xids};
 
 use crate::attachment::Attachments;
+use crate::keys::HISTORY_KIND;
 
-const HISTORY_KIND: KeyKind = KeyKind(5);
 const FORMAT_VERSION: u8 = 1;
 const COMMIT_CAPACITY: u64 = 1 << 20;
 const INTERVAL_CAPACITY: i64 = 1 << 14;

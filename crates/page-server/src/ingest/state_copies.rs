@@ -33,3 +33,19 @@ impl StateCopies {
         self.due_lsn = end_lsn + MIN_INTERVAL_BYTES.max(byte_count * WAL_BYTES_PER_COPIED_BYTE);
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use branchline_page_store::Materializer;
+
+    use super::*;
+    use crate::keys::ShardMaterializer;
+
+    #[test]
+    fn every_state_key_is_duplicated() {
+        let materializer = ShardMaterializer(ShardFilter::ALL);
+        for key in DOCUMENT_KEYS.into_iter().chain(HistoryRecorder::iterate_state_keys()) {
+            assert!(materializer.get_duplicated_ranges().iter().any(|range| range.contains_key(&key)), "{key:?}");
+        }
+    }
+}

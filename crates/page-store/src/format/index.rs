@@ -181,6 +181,11 @@ impl Index {
         self.get_key(key_index).is_some_and(|key| key <= *last)
     }
 
+    pub fn iterate_keys(&self, keys: KeyRange) -> impl Iterator<Item = Key> {
+        let (Ok(start) | Err(start)) = self.search_key(&keys.first);
+        (start..).map_while(move |key_index| self.get_key(key_index).filter(|key| *key <= keys.last))
+    }
+
     /// Returns the indexes of the blocks that can hold one of `keys`.
     pub fn find_blocks(&self, keys: KeyRange) -> Range<usize> {
         let (Ok(start) | Err(start)) = self.search_key(&keys.first);

@@ -10,7 +10,8 @@
 //! that holds whole partitions. Manifests, directories, indexes and blocks are all wrapped in a [`section`].
 //!
 //! An **index copy** is an object with the index sections of consecutive layers of a directory, unchanged and in order. It
-//! loads many indexes with one request, and tells which keys a lost layer did not have.
+//! loads many indexes with one request, and tells which keys a lost layer did not have. A last section can hold
+//! copies of blocks, which `block_copies` selects.
 
 pub(crate) mod block;
 pub(crate) mod directory;

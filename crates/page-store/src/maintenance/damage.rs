@@ -130,7 +130,7 @@ impl Branch {
             if branch.find_run_damage(&run, KeyRange::ALL, Scope::AllObjects).await?.is_some() {
                 branch.shard.report_damage(branch.id);
             }
-            for copy in find_damaged_index_copies(branch.get_storage(), &run, &(0..=u128::MAX)).await? {
+            for copy in find_damaged_index_copies(branch, &run, &(0..=u128::MAX)).await? {
                 self.restore_copy(&copy).await?;
             }
         }

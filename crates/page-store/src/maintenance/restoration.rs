@@ -10,15 +10,17 @@ use serde::{Deserialize, Serialize};
 
 use super::damage::list_layers;
 use super::{Damage, NewObjects};
+use crate::block_copies::{BlockCopy, append_block_copies, has_duplicated_keys, select_blocks};
 use crate::format::block::Block;
 use crate::format::directory::Directory;
 use crate::format::index::Index;
 use crate::format::manifest::RunDescriptor;
 use crate::format::object_name::ObjectName;
-use crate::format::section::decode_section;
+use crate::format::section::{SectionAddress, decode_section};
 use crate::key_range::KeyRange;
 use crate::rewrite::{Job, JobKind, run_job};
 use crate::run::Run;
+use crate::state::BranchState;
 use crate::storage::{Extent, Storage};
 use crate::{Branch, PageStore};
 
@@ -92,22 +94,39 @@ impl Branch {
 
 /// Returns the run's index copies with `ids` that have a damaged section whose original is intact.
 pub(super) async fn find_damaged_index_copies(
-    storage: &Storage,
+    branch: &BranchState,
     run: &Run,
     ids: &RangeInclusive<u128>,
 ) -> Result<Vec<DamagedCopy>> {
+    let (storage, duplicated_ranges) = (branch.get_storage(), branch.shard.materializer.get_duplicated_ranges());
     let mut damaged_copies = Vec::new();
     let Some(directory) = run.get_cached_directory() else { return Ok(damaged_copies) };
     for copy in Vec::from_iter(run.iterate_index_copies().filter(|copy| ids.contains(&copy.name.id))) {
         let copy_extent = Extent { branch: run.branch, object: copy.name, range: 0..copy.byte_count };
         let stored_bytes = read_padded_extent(storage, &copy_extent).await?;
         let partitions = copy.layer_indexes.clone().flat_map(|index| directory.iterate_layer_partitions(index));
-        let mut bytes = Vec::new();
-        for extent in Vec::from_iter(partitions.map(|partition| run.get_index_extent(directory, partition))) {
+        let (mut bytes, mut duplicated_indexes) = (Vec::new(), Vec::new());
+        for partition in Vec::from_iter(partitions) {
+            let extent = run.get_index_extent(directory, partition);
             let is_intact = |section: &[u8]| decode_section(extent.get_address(), section).is_ok();
             let section = stored_bytes.get(bytes.len()..bytes.len() + extent.range.len()).unwrap_or_default();
             let original = if is_intact(section) { None } else { Some(read_padded_extent(storage, &extent).await?) };
-            bytes.extend(original.as_deref().filter(|original| is_intact(original)).unwrap_or(section));
+            let section = original.as_deref().filter(|original| is_intact(original)).unwrap_or(section);
+            bytes.extend(section);
+            if has_duplicated_keys(partition, duplicated_ranges) {
+                duplicated_indexes.push((extent, section.to_vec()));
+            }
+        }
+        let address = SectionAddress { object_id: copy.name.id, offset: bytes.len() as u32 };
+        let stored_copies = stored_bytes.get(bytes.len()..).unwrap_or_default();
+        if !stored_copies.is_empty() && decode_section(address, stored_copies).is_err() {
+            let copies = read_original_blocks(storage, duplicated_indexes, duplicated_ranges).await?;
+            append_block_copies(&mut bytes, copy.name.id, copies.unwrap_or_default())?;
+        }
+        // The section is intact, or its originals are damaged too.
+        if bytes.len() != stored_bytes.len() {
+            bytes.truncate(address.offset as usize);
+            bytes.extend(stored_copies);
         }
         if bytes != stored_bytes {
             let error =
@@ -116,6 +135,27 @@ pub(super) async fn find_damaged_index_copies(
         }
     }
     Ok(damaged_copies)
+}
+
+/// `indexes` has the extent and the section of each index. Returns `None` if an index or a block is damaged.
+async fn read_original_blocks(
+    storage: &Storage,
+    indexes: Vec<(Extent, Vec<u8>)>,
+    duplicated_ranges: &[KeyRange],
+) -> Result<Option<Vec<BlockCopy>>> {
+    let mut copies = Vec::new();
+    for (extent, section) in indexes {
+        let Ok(index) = storage.decode_extent::<Index>(&extent, &section) else { return Ok(None) };
+        for range in select_blocks(&index, duplicated_ranges) {
+            let block = Extent { range, ..extent };
+            let section = read_padded_extent(storage, &block).await?;
+            if decode_section(block.get_address(), &section).is_err() {
+                return Ok(None);
+            }
+            copies.push(BlockCopy { layer_id: block.object.id, offset: block.range.start, section });
+        }
+    }
+    Ok(Some(copies))
 }
 
 /// Returns zeros for the bytes that a missing or truncated object lacks.

@@ -64,7 +64,7 @@ impl Branch {
         let mut damaged_copies = if ids.contains(&0) { self.scrub_manifest().await? } else { Vec::new() };
         let runs = self.state.view.load().get_uploaded_runs().to_vec();
         for run in runs {
-            damaged_copies.extend(find_damaged_index_copies(self.state.get_storage(), &run, &ids).await?);
+            damaged_copies.extend(find_damaged_index_copies(&self.state, &run, &ids).await?);
         }
         Ok(damaged_copies)
     }

@@ -8,6 +8,7 @@ use foldhash::HashMap;
 use futures::future::join_all;
 
 use super::ReadClass;
+use crate::block_copies::{locate_block_copies, read_block_copies};
 use crate::format::block::Block;
 use crate::format::directory::{Directory, Partition};
 use crate::format::index::Index;
@@ -176,6 +177,28 @@ impl Fetches {
         Some(index)
     }
 
+    /// Returns true if one of `damaged_blocks`, which are in `runs`, has an intact copy.
+    async fn fetch_block_copies(
+        &mut self,
+        state: &BranchState,
+        runs: &[Arc<Run>],
+        damaged_blocks: &[Extent],
+    ) -> Result<bool> {
+        let (storage, ranges) = (state.get_storage(), state.shard.materializer.get_duplicated_ranges());
+        let (mut read_objects, mut copies, mut has_copy) = (BTreeSet::new(), Vec::new(), false);
+        for block in damaged_blocks {
+            let Some(extent) = runs.iter().find_map(|run| locate_block_copies(run, block, ranges)) else { continue };
+            if read_objects.insert(extent.object) {
+                copies.extend(read_block_copies(storage, &extent).await?);
+            }
+            if let Some(copy) = copies.iter().find(|copy| copy.get_address() == block.get_address()) {
+                self.blocks.keep_section(storage, block, Arc::new(storage.decode_extent(block, &copy.section)?));
+                has_copy = true;
+            }
+        }
+        Ok(has_copy)
+    }
+
     pub async fn fetch_missing(&mut self, state: &BranchState) -> Result<()> {
         let storage = state.get_storage();
         storage.metrics.fetch_rounds.inc();
@@ -200,8 +223,15 @@ impl Fetches {
             }
             results.push(result);
         }
-        results.extend(blocks.into_iter().map(|(_, result)| result));
-        let has_progress = results.iter().any(Result::is_ok);
+        let mut damaged_blocks = Vec::new();
+        for (extent, result) in blocks {
+            if result.as_ref().is_err_and(|error| error.kind == ErrorKind::Corruption) {
+                damaged_blocks.push(extent);
+            }
+            results.push(result);
+        }
+        let has_progress =
+            self.fetch_block_copies(state, &runs, &damaged_blocks).await? || results.iter().any(Result::is_ok);
         let errors = results.into_iter().filter_map(Result::err);
         let mut result = errors.min_by_key(|error| error.kind != ErrorKind::Corruption).map_or(Ok(()), Err);
         // After a split, the other half deletes a shared layer once no manifest names it, without knowing of this read.

@@ -9,6 +9,7 @@ use futures::future::try_join_all;
 use super::cleaner::select_needed_deletions;
 use super::run_writer::MIN_LAYER_FRACTION;
 use super::{Job, Rewriter, RunCursor, RunPlan, RunWriter, Source};
+use crate::block_copies::has_duplicated_keys;
 use crate::deletions::DeletionSet;
 use crate::format::directory::Directory;
 use crate::format::index::Index;
@@ -111,6 +112,8 @@ impl<'a> Merge<'a> {
             let keys = partition.get_keys();
             if indexes.contains(&partition.layer_index)
                 && (!(self.keys.contains_range(keys) && run.descriptor.keys.contains_range(keys))
+                    // Only a rewrite puts the copies of its blocks in the new run.
+                    || has_duplicated_keys(partition, self.job.branch.shard.materializer.get_duplicated_ranges())
                     || (is_cleaning && self.deletions.has_deletion_between(keys.first, keys.last))
                     || self.has_key_in_other_input(input_index, keys)?)
             {

@@ -9,6 +9,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 
 use super::uploads::Uploads;
 use super::{Job, Source};
+use crate::block_copies::{BlockCopy, append_block_copies, select_blocks};
 use crate::deletions::DeletionSet;
 use crate::format::block::BlockBuilder;
 use crate::format::directory::{Directory, IndexCopy, Layer, Partition};
@@ -83,6 +84,8 @@ pub(crate) struct RunWriter<'a> {
     index: IndexBuilder,
     /// The indexes of the layers that no stored copy covers yet.
     index_sections: Vec<Bytes>,
+    /// The blocks of the same layers that have duplicated keys.
+    block_copies: Vec<BlockCopy>,
     block: BlockBuilder,
     /// The last key's changes in the open block.
     history: HistoryBuffer,
@@ -107,6 +110,7 @@ impl<'a> RunWriter<'a> {
             partition: None,
             index: IndexBuilder::default(),
             index_sections: Vec::new(),
+            block_copies: Vec::new(),
             block: BlockBuilder::default(),
             history: HistoryBuffer::default(),
             last_key: None,
@@ -151,11 +155,13 @@ impl<'a> RunWriter<'a> {
     }
 
     fn close_index_copy(&mut self) -> Result<()> {
-        let bytes = Bytes::from(std::mem::take(&mut self.index_sections).concat());
+        let mut bytes = std::mem::take(&mut self.index_sections).concat();
         if bytes.is_empty() {
             return Ok(());
         }
         let name = self.job.branch.shard.generate_object_name(ObjectKind::IndexCopy);
+        append_block_copies(&mut bytes, name.id, std::mem::take(&mut self.block_copies))?;
+        let bytes = Bytes::from(bytes);
         let first_index = self.directory.index_copies.last().map_or(0, |copy| copy.layer_indexes.end);
         let copy = IndexCopy {
             name,
@@ -276,6 +282,10 @@ impl<'a> RunWriter<'a> {
         self.directory.partitions.push(Partition { index_range: offset..self.layer.bytes.len() as u32, ..partition });
         self.index_sections.push(Bytes::copy_from_slice(&self.layer.bytes[offset as usize..]));
         let index = Arc::new(index.build_index(offset)?);
+        for range in select_blocks(&index, self.job.branch.shard.materializer.get_duplicated_ranges()) {
+            let section = self.layer.bytes[range.start as usize..range.end as usize].to_vec();
+            self.block_copies.push(BlockCopy { layer_id: object_id, offset: range.start, section });
+        }
         self.job.branch.get_storage().cache_section(SectionAddress { object_id, offset }, index);
         Ok(())
     }

@@ -1,13 +1,16 @@
 //! Damaged objects and deltas.
 
+use std::collections::BTreeMap;
 use std::os::fd::{FromRawFd, OwnedFd, RawFd};
 use std::path::PathBuf;
 
 use branchline_page_store::ValueKind::{Delta, Image};
-use branchline_page_store::{Branch, CleanupEffort, Config, Rebuild, WriteBatch};
-use branchline_types::{BranchId, ErrorKind, Lsn, PAGE_SIZE};
+use branchline_page_store::{Branch, CleanupEffort, Config, Materializer, Rebuild, WriteBatch};
+use branchline_types::{BranchId, ErrorKind, Lsn, PAGE_SIZE, ShardFilter};
 use object_store::ObjectStoreExt;
 use object_store::path::Path;
+use rand::rngs::SmallRng;
+use rand::{RngExt, SeedableRng};
 
 use crate::support::*;
 
@@ -57,6 +60,55 @@ async fn a_cold_read_needs_no_damaged_object_below_its_image() {
         assert_eq!(node.shard.receive_damage_report().await, ROOT);
         assert_eq!(root.find_damage().await.unwrap().len(), 1);
         assert_eq!(read_blocks(&root, 60..61, lsn).await.unwrap_err().kind, ErrorKind::Corruption);
+    }
+}
+
+#[tokio::test]
+async fn last_versions_of_duplicated_keys_survive_the_loss_of_all_layers() {
+    for seed in 0..16 {
+        let (cluster, mut config, mut random) = (Cluster::default(), Config::default(), SmallRng::seed_from_u64(seed));
+        config.tuning.layer_bytes = 64 << 10;
+        let (_node, root) = cluster.start_root(&config).await;
+        let mut expected = BTreeMap::<_, Vec<u8>>::new();
+        for _ in 0..random.random_range(1..4) {
+            let (mut batch, mut lsn) = (WriteBatch::default(), write_blocks(&root, 0..20, Image, PAGE_SIZE));
+            for _ in 0..random.random_range(1..300) {
+                lsn += 1;
+                let key = build_key(DUPLICATED_RELATION, random.random_range(0..30));
+                let mut bytes = vec![0; random.random_range(1..3000)];
+                random.fill(&mut bytes[..]);
+                let kind = if random.random_bool(0.3) { Image } else { Delta };
+                batch.put_value(key, lsn, kind, &bytes);
+                let value = expected.entry(key).or_default();
+                match kind {
+                    Image => *value = bytes,
+                    _ => HashingMaterializer(ShardFilter::ALL).apply_delta(&key, lsn, &bytes, value).unwrap(),
+                }
+            }
+            root.write_batch(&batch, lsn).unwrap();
+            root.flush_changes().await.unwrap();
+        }
+        let lsn = root.get_last_lsn();
+        if seed % 2 == 0 {
+            root.clean_history(Lsn(random.random_range(1..=lsn.0)), &[], CleanupEffort::Full).await.unwrap();
+        }
+        if seed % 4 < 2 {
+            for object in cluster.list_objects(ROOT, "indexes").await {
+                cluster.objects.delete(&object.location).await.unwrap();
+            }
+            root.verify_layers().await.unwrap();
+        }
+        assert!(root.scrub_copies(0..=u128::MAX).await.unwrap().is_empty(), "seed={seed}");
+        for object in cluster.list_objects(ROOT, "layer").await {
+            cluster.objects.delete(&object.location).await.unwrap();
+        }
+        let (node, root) = cluster.start_root(&config).await;
+        for (key, value) in expected {
+            let actual = root.read_value(&key, lsn).await.map(|value| value.unwrap().bytes);
+            assert_eq!(actual, Ok(value), "seed={seed}, key={key:?}");
+        }
+        assert_eq!(node.shard.receive_damage_report().await, ROOT);
+        assert_eq!(read_blocks(&root, 0..1, lsn).await.unwrap_err().kind, ErrorKind::Corruption);
     }
 }
 

@@ -7,7 +7,8 @@ use std::time::Duration;
 
 use branchline_page_store::memory_registry::MemoryRegistry;
 use branchline_page_store::{
-    Branch, CachedRead, Config, Damage, Materializer, PageStore, ReadClass, Shard, Value, ValueKind, WriteBatch,
+    Branch, CachedRead, Config, Damage, KeyRange, Materializer, PageStore, ReadClass, Shard, Value, ValueKind,
+    WriteBatch,
 };
 use branchline_types::{
     BranchId, DatabaseId, Error, ForkPoint, Key, KeyKind, LogPosition, Lsn, Result, ShardFilter, ShardId,
@@ -23,9 +24,10 @@ use crate::link::{Link, LinkedObjects, LinkedRegistry};
 
 pub const DATABASE: DatabaseId = DatabaseId(1);
 pub const ROOT: BranchId = BranchId::new(DATABASE, 0);
+pub const DUPLICATED_RELATION: u32 = 1000;
 pub const MALFORMED_DELTA: &[u8] = b"malformed delta";
 
-pub fn build_key(relation: u32, block: u32) -> Key {
+pub const fn build_key(relation: u32, block: u32) -> Key {
     Key { kind: KeyKind::RELATION_PAGE, tablespace: 1663, database: 5, relation, fork: 0, block }
 }
 
@@ -53,6 +55,10 @@ impl Materializer for HashingMaterializer {
         let hash = crc_fast::crc64_nvme(&inputs.concat());
         value[..8].copy_from_slice(&hash.to_le_bytes());
         Ok(())
+    }
+
+    fn get_duplicated_ranges(&self) -> &[KeyRange] {
+        const { &[KeyRange { first: build_key(DUPLICATED_RELATION, 0), last: build_key(DUPLICATED_RELATION, u32::MAX) }] }
     }
 
     fn is_key_owned(&self, key: &Key) -> bool {
