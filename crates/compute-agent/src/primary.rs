@@ -109,8 +109,8 @@ impl Primary {
         metrics: &'a Metrics,
         branch: BranchId,
     ) -> HotSetPublisher<'a> {
-        let Server { admin, shared, warmer, .. } = &self.server;
-        HotSetPublisher { context, metrics, branch, admin, shared, warmer, writer: &self.writer }
+        let Server { admin, shared, warmer, last_publication, .. } = &self.server;
+        HotSetPublisher { context, metrics, branch, admin, shared, warmer, writer: &self.writer, last_publication }
     }
 
     /// Publishes the state that WAL normally omits, for a replacement to start from.

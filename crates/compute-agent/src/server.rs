@@ -13,7 +13,7 @@ use crate::blocking::run_blocking;
 use crate::cache_memory::{Reservation, release_cache};
 use crate::dependencies::RequirementTracker;
 use crate::directory::ServerDirectory;
-use crate::hot_set::Warmer;
+use crate::hot_set::{Publication, Warmer};
 use crate::huge_pages::HugePages;
 use crate::postmaster::Postmaster;
 use crate::records::Records;
@@ -104,6 +104,7 @@ pub struct Server {
     pub conditional_call_lock: tokio::sync::Mutex<()>,
     pub requirements: RequirementTracker,
     pub warmer: Warmer,
+    pub last_publication: parking_lot::Mutex<Publication>,
     pub log: BranchLog,
     pub unlogged: UnloggedSender,
     /// The unlogged relations that were empty at the start. It is unset if they kept their rows.

@@ -307,6 +307,7 @@ impl PreparedServer<'_> {
             requirements: Default::default(),
             owner_login_lock: Default::default(),
             conditional_call_lock: Default::default(),
+            last_publication: Default::default(),
             warmer,
             postmaster,
             shared,

@@ -3,6 +3,7 @@
 //! Older hot sets are thinned, so their number grows with the logarithm of the history's length and one request lists
 //! them all. Any target finds a hot set that was current at most a third of the target's age before it.
 
+use std::hash::{DefaultHasher, Hash, Hasher};
 use std::time::Duration;
 
 use branchline_compute_shared::HotPage;
@@ -29,6 +30,25 @@ struct Entry {
     lsn: Lsn,
     /// Seconds since 1970, on the object store's clock.
     publication_time: u64,
+    /// Distinguishes the hot sets that are published at one LSN within one second.
+    etag_hash: u64,
+}
+
+/// Differs between any two publications of a branch.
+pub type PublicationId = (Lsn, u64);
+
+impl Entry {
+    fn get_id(&self) -> PublicationId {
+        (self.lsn, self.etag_hash)
+    }
+}
+
+#[derive(Default)]
+pub struct HotSet {
+    /// `None` if the branch's history has no hot set.
+    pub id: Option<PublicationId>,
+    /// Hottest first.
+    pub pages: Vec<HotPage>,
 }
 
 fn get_prefix(branch: BranchId) -> Path {
@@ -46,21 +66,26 @@ async fn list_entries(context: &NodeContext, branch: BranchId) -> Result<Vec<Ent
     let objects = tokio::time::timeout(LISTING_TIMEOUT, listing).await.map_err(build_error)?;
     let parse_entry = |object: &object_store::ObjectMeta| {
         let lsn = Lsn(u64::from_str_radix(object.location.filename()?, 16).ok()?);
-        Some(Entry { lsn, publication_time: object.last_modified.timestamp().try_into().ok()? })
+        let mut hasher = DefaultHasher::new();
+        (&object.e_tag, object.last_modified).hash(&mut hasher);
+        Some(Entry {
+            lsn,
+            publication_time: object.last_modified.timestamp().try_into().ok()?,
+            etag_hash: hasher.finish(),
+        })
     };
     let mut entries: Vec<_> = objects.map_err(Error::unavailable)?.iter().filter_map(parse_entry).collect();
     entries.sort();
     Ok(entries)
 }
 
-/// Returns a value that changes whenever the branch publishes a hot set.
-pub async fn find_latest_publication(context: &NodeContext, branch: BranchId) -> Result<Option<(Lsn, u64)>> {
-    Ok(list_entries(context, branch).await?.last().map(|entry| (entry.lsn, entry.publication_time)))
+pub async fn find_latest_publication(context: &NodeContext, branch: BranchId) -> Result<Option<PublicationId>> {
+    Ok(list_entries(context, branch).await?.last().map(Entry::get_id))
 }
 
 /// Returns the pages of the branch's latest hot set, hottest first.
 pub async fn load_latest_keys(context: &NodeContext, branch: BranchId) -> Result<Vec<Key>> {
-    let pages = load_hot_set(context, branch, Lsn::MAX, PageOrder::AllTraffic).await?;
+    let pages = load_hot_set(context, branch, Lsn::MAX, PageOrder::AllTraffic).await?.pages;
     run_blocking(move || Ok(pages.iter().map(|page| page.key).collect())).await
 }
 
@@ -71,9 +96,9 @@ fn find_last_entry_before(entries: &[Entry], target_lsn: Lsn, target_time: Optio
     entries.iter().rfind(|entry| entry.lsn <= target_lsn || Some(entry.publication_time) <= target_seconds)
 }
 
-/// Returns the last hot set at or before `lsn` in the branch's history, hottest first. A later one could describe the
+/// Returns the last hot set at or before `lsn` in the branch's history. A later one could describe the
 /// very mistake that a restore undoes, so it is used only if there is no other.
-pub async fn load_hot_set(context: &NodeContext, branch: BranchId, lsn: Lsn, order: PageOrder) -> Result<Vec<HotPage>> {
+pub async fn load_hot_set(context: &NodeContext, branch: BranchId, lsn: Lsn, order: PageOrder) -> Result<HotSet> {
     let record = context.metadata.get_required::<BranchRecord>(&branch).await?;
     let mut fork_time = record.parent_time;
     let forks = record.ancestry.iter().take(MAX_ANCESTOR_COUNT).filter(|fork| fork.position.lsn > record.get_min_lsn());
@@ -81,13 +106,13 @@ pub async fn load_hot_set(context: &NodeContext, branch: BranchId, lsn: Lsn, ord
     let listings = std::iter::once((branch, lsn, None)).chain(ancestors).map(|(branch, lsn, time)| async move {
         let entries = list_entries(context, branch).await?;
         let earlier = find_last_entry_before(&entries, lsn, time);
-        let get_path = |entry: &Entry| get_object_path(branch, entry.lsn);
-        Ok::<_, Error>((earlier.map(get_path), entries.first().map(get_path)))
+        let locate_entry = |entry: &Entry| (entry.get_id(), get_object_path(branch, entry.lsn));
+        Ok::<_, Error>((earlier.map(locate_entry), entries.first().map(locate_entry)))
     });
     let (earlier, later): (Vec<_>, Vec<_>) = futures::future::try_join_all(listings).await?.into_iter().unzip();
-    let Some(path) = earlier.into_iter().chain(later).flatten().next() else { return Ok(Vec::new()) };
+    let Some((id, path)) = earlier.into_iter().chain(later).flatten().next() else { return Ok(HotSet::default()) };
     let object = async { context.objects.get(&path).await?.bytes().await }.await.map_err(Error::unavailable)?;
-    run_blocking(move || decode_hot_set(&object, order)).await
+    Ok(HotSet { id: Some(id), pages: run_blocking(move || decode_hot_set(&object, order)).await? })
 }
 
 pub async fn store_hot_set(context: &NodeContext, branch: BranchId, lsn: Lsn, object: Vec<u8>) -> Result<()> {
@@ -127,7 +152,7 @@ mod tests {
         let mut entries = Vec::new();
         let now = 30 * 86_400;
         for time in (0..=now).step_by(30) {
-            entries.push(Entry { lsn: Lsn(time + 1), publication_time: time });
+            entries.push(Entry { lsn: Lsn(time + 1), publication_time: time, etag_hash: 0 });
             let obsolete = select_obsolete_entries(&entries, Lsn::ZERO);
             entries.retain(|entry| !obsolete.contains(entry));
         }
@@ -148,7 +173,7 @@ mod tests {
             for index in 0..300 {
                 // A cache fills in a burst of publications, and its last hot set then stays current for long.
                 now += if random.random_ratio(1, 8) { random.random_range(60..100_000) } else { 2 };
-                all_entries.push(Entry { lsn: Lsn(index), publication_time: now });
+                all_entries.push(Entry { lsn: Lsn(index), publication_time: now, etag_hash: 0 });
                 entries.extend(all_entries.last());
                 let obsolete = select_obsolete_entries(&entries, Lsn::ZERO);
                 entries.retain(|entry| !obsolete.contains(entry));
@@ -168,7 +193,7 @@ mod tests {
 
     #[test]
     fn time_target_gets_a_hot_set_that_was_published_after_its_last_commit() {
-        let entries = [10, 20, 30].map(|lsn| Entry { lsn: Lsn(lsn), publication_time: lsn });
+        let entries = [10, 20, 30].map(|lsn| Entry { lsn: Lsn(lsn), publication_time: lsn, etag_hash: 0 });
         assert_eq!(find_last_entry_before(&entries, Lsn(15), None), Some(&entries[0]));
         assert_eq!(
             find_last_entry_before(&entries, Lsn(15), Some("1970-01-01T00:00:29Z".parse().unwrap())),
@@ -178,7 +203,7 @@ mod tests {
 
     #[test]
     fn last_hot_set_before_the_horizon_is_kept() {
-        let entries = [10, 20, 30].map(|lsn| Entry { lsn: Lsn(lsn), publication_time: lsn });
+        let entries = [10, 20, 30].map(|lsn| Entry { lsn: Lsn(lsn), publication_time: lsn, etag_hash: 0 });
         assert_eq!(select_obsolete_entries(&entries, Lsn(25)), entries[..1]);
         assert_eq!(select_obsolete_entries(&entries, Lsn(99)), entries[..2]);
     }

@@ -11,22 +11,21 @@ use branchline_types::{BranchId, Result};
 use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
 
-use super::catalog::{find_latest_publication, load_latest_keys};
+use super::catalog::{PublicationId, find_latest_publication, load_latest_keys};
 use crate::blocking::run_blocking;
 
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
 /// A miss of the primary waits behind at most one batch.
 const BATCH_PAGES: usize = 64;
 
-/// Starts once `warming` has completed, and never returns.
+/// Starts once `warming` has returned the publication that it loaded, and never returns.
 pub async fn follow_hot_sets(
     context: NodeContext,
     branch: BranchId,
     server: Arc<SharedServer>,
-    warming: impl Future<Output = ()>,
+    warming: impl Future<Output = Option<PublicationId>>,
 ) {
-    let mut loaded_publication = find_latest_publication(&context, branch).await.unwrap_or_default();
-    warming.await;
+    let mut loaded_publication = warming.await;
     loop {
         if let Ok(publication) = find_latest_publication(&context, branch).await
             && std::mem::replace(&mut loaded_publication, publication) != publication

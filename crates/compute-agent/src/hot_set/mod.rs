@@ -11,6 +11,6 @@ mod warmer;
 mod window;
 
 pub use self::follower::follow_hot_sets;
-pub use self::publisher::HotSetPublisher;
+pub use self::publisher::{HotSetPublisher, Publication};
 pub use self::source::PublishedHotSets;
 pub use self::warmer::{Warmer, WarmingLimits, WarmingService};

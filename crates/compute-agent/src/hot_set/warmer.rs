@@ -1,7 +1,7 @@
 //! Loads a hot set into a new server's page cache, and afterwards maps the used part of that cache.
 
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use branchline_compute_shared::{ReadClass, SharedServer};
@@ -18,7 +18,7 @@ use tokio::time::{Instant, sleep_until};
 use tokio_util::task::AbortOnDropHandle;
 use tracing::Instrument;
 
-use super::catalog::load_hot_set;
+use super::catalog::{HotSet, PublicationId, load_hot_set};
 use super::encoding::PageOrder;
 use super::streams::{StreamOptions, load_pages};
 use super::window::WarmingWindows;
@@ -133,6 +133,7 @@ impl WarmingService {
 pub struct Warmer {
     progress: watch::Sender<WarmingProgress>,
     has_loaded_all_pages: Arc<AtomicBool>,
+    loaded_publication: Arc<OnceLock<Option<PublicationId>>>,
     start_time: Instant,
     _task: AbortOnDropHandle<()>,
 }
@@ -175,6 +176,8 @@ impl Warmer {
         let warmed_bytes = service.warmed_bytes.clone();
         let has_loaded_all_pages = Arc::new(AtomicBool::new(false));
         let task_has_loaded_all_pages = has_loaded_all_pages.clone();
+        let loaded_publication = Arc::new(OnceLock::new());
+        let task_loaded_publication = loaded_publication.clone();
         let start_time = Instant::now() + limits.start_delay;
         let mapped_server = server.clone();
         let task = async move {
@@ -184,8 +187,8 @@ impl Warmer {
                 if limits.get_max_page_count() == 0 {
                     return Ok(0);
                 }
-                let mut keys: Vec<_> =
-                    load_hot_set(&context, branch, lsn, order).await?.into_iter().map(|page| page.key).collect();
+                let HotSet { id, pages } = load_hot_set(&context, branch, lsn, order).await?;
+                let mut keys: Vec<_> = pages.into_iter().map(|page| page.key).collect();
                 let max_page_count = limits.get_max_page_count();
                 let is_within_limit = keys.len() <= max_page_count;
                 keys.truncate(max_page_count.min(capacity_pages));
@@ -198,6 +201,7 @@ impl Warmer {
                     run_blocking(move || load_pages(&server, &keys, limits.streams, Some(&windows), report_batch))
                         .await?;
                 stopwatch.finish_phase("load");
+                task_loaded_publication.get_or_init(|| id);
                 task_has_loaded_all_pages.store(is_within_limit, Ordering::Release);
                 tracing::info!(page_count, received_bytes, "warmed the page cache:{stopwatch}");
                 warmed_pages.inc_by(page_count as u64);
@@ -213,6 +217,7 @@ impl Warmer {
         Self {
             progress,
             has_loaded_all_pages,
+            loaded_publication,
             start_time,
             _task: AbortOnDropHandle::new(tokio::spawn(task.in_current_span())),
         }
@@ -236,6 +241,15 @@ impl Warmer {
     pub fn wait_until_complete(&self) -> impl Future<Output = ()> + use<> {
         let mut progress = self.progress.subscribe();
         async move { drop(progress.wait_for(|progress| progress.is_complete).await) }
+    }
+
+    /// Like `wait_until_complete`. The result is `None` if the warming found no hot set or failed.
+    pub fn wait_for_loaded_publication(&self) -> impl Future<Output = Option<PublicationId>> + use<> {
+        let (completion, loaded_publication) = (self.wait_until_complete(), self.loaded_publication.clone());
+        async move {
+            completion.await;
+            loaded_publication.get().copied().flatten()
+        }
     }
 }
 

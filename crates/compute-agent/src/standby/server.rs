@@ -205,7 +205,7 @@ impl Standby {
             tracing::warn!(%error, "the standby will fetch its status files on demand");
         }
         let _hot_set_task = (kind == StandbyKind::Replacement).then(|| {
-            let warming = server.warmer.wait_until_complete();
+            let warming = server.warmer.wait_for_loaded_publication();
             let task = follow_hot_sets(cluster.context.clone(), spec.branch, server.shared.clone(), warming);
             AbortOnDropHandle::new(tokio::spawn(task.in_current_span()))
         });
