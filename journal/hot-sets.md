@@ -69,3 +69,18 @@ statement would then replace the one before it.
 B-tree pages above the leaves, and visibility maps, rank first. The page cache records that property when it stores a
 page. One that is left only in shared buffers ranks by its count there. Inspecting the buffers too would touch all of their
 memory every few seconds.
+
+## Hot sets that a replacement missed
+
+`replacement_has_pages_that_were_first_read_after_its_warming` failed once in a full run: after 60 s the replacement had none of the table's pages.
+We blamed the new [pacer](warming-pace.md), which has no part in it. The failure needed a periodic publication between the table's creation and its eviction.
+The test now waits for that publication, and failed at once with the old code.
+
+|Cause|Rule now|
+|---|---|
+|A swap's publication did not update the list against which the publisher counts new pages. Pages that had left the cache before the swap and returned afterwards were not new|Both publications update one record|
+|The replacement took the latest publication after PostgreSQL's start as loaded, although its warming had listed them before that start|The warming reports the publication that it loaded|
+|Two publications at one LSN within one second looked the same|They are compared by their ETags|
+
+The last two were found by reading the code. The test also assumed that a scan's last pages are published, although they can be fewer than 5%.
+It now scans a second table after the one that it checks. It passed 21 of 21 runs at a load average of 50 to 70.

@@ -3,7 +3,15 @@
 import re
 from pathlib import Path
 
-from reproductions.harness import assert_equal, assert_true, define_case, require_condition, run_query, run_statement, wait_until
+from reproductions.harness import (
+    assert_equal,
+    assert_true,
+    define_case,
+    require_condition,
+    run_query,
+    run_statement,
+    wait_until,
+)
 from reproductions.support.databases import CLUSTER_FLAGS
 
 PAGE_COUNT = 4000
