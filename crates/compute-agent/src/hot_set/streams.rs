@@ -22,6 +22,9 @@ use crate::processes::has_idle_cores;
 const BULK_NICE_INCREMENT: i32 = 10;
 /// The page server, the link and the stream's thread then each have a batch to work on.
 const MIN_PENDING_BATCHES: usize = 3;
+/// The guaranteed rate of an urgent warming starts low. Its server's new backends and their misses then need the cores
+/// most, and each loaded page makes misses rarer. On a saturated host, it ends at most 24 s later.
+const URGENT_RAMP_DURATION: Duration = Duration::from_secs(60);
 const IDLE_CORE_POLL_INTERVAL: Duration = Duration::from_millis(4);
 
 #[derive(Clone, Copy)]
@@ -29,7 +32,7 @@ pub struct StreamOptions {
     pub class: ReadClass,
     /// Every page server gets the same number of streams, so there can be more.
     pub min_stream_count: usize,
-    /// For all streams together.
+    /// For all streams together, after `URGENT_RAMP_DURATION` if the class has one.
     pub guaranteed_pages_per_second: u32,
     /// The streams exceed that rate while the host has idle cores.
     pub uses_idle_cores: bool,
@@ -72,7 +75,8 @@ pub fn load_pages(
 ) -> Result<u64> {
     let groups = server.group_by_page_server(keys)?;
     let next_indexes: Vec<_> = groups.iter().map(|_| AtomicUsize::new(0)).collect();
-    let pacer = Mutex::new(Pacer::new(options.guaranteed_pages_per_second, Instant::now()));
+    let ramp_duration = if options.class == ReadClass::UrgentBulk { URGENT_RAMP_DURATION } else { Duration::ZERO };
+    let pacer = Mutex::new(Pacer::new(options.guaranteed_pages_per_second, ramp_duration, Instant::now()));
     let has_spare_capacity = || options.class == ReadClass::Demand || options.uses_idle_cores && has_idle_cores();
     let admit_batch = |page_count| pacer.lock().admit_batch(page_count, Instant::now(), has_spare_capacity);
     let run_stream = |group_index: usize| {
@@ -90,17 +94,21 @@ pub fn load_pages(
             let max_pending_count = limit.update_limit(pending_count)?;
             let batch_size = max_pending_count.div_ceil(MIN_PENDING_BATCHES).min(MAX_BATCH_PAGES);
             // Rounding to the nearest batch keeps the mean number of pending pages at the limit.
-            if pending_count + batch_size / 2 >= max_pending_count {
+            if pending_count + batch_size / 2 >= max_pending_count || next_index.load(Relaxed) >= keys.len() {
                 return Ok(None);
+            }
+            while let Some(delay) = admit_batch(batch_size) {
+                // A sleep would also delay the admitted pages, which are hotter.
+                if pending_count > 0 {
+                    return Ok(None);
+                }
+                thread::sleep(delay.min(IDLE_CORE_POLL_INTERVAL));
             }
             let remaining_keys = keys.get(next_index.fetch_add(batch_size, Relaxed)..).unwrap_or_default();
             Ok(remaining_keys.chunks(batch_size).next().map(|keys| {
-                while let Some(delay) = admit_batch(keys.len()) {
-                    thread::sleep(delay.min(IDLE_CORE_POLL_INTERVAL));
-                }
                 report_batch(keys.len());
                 // Busy cores delay the window's probes as a full link does, and compression would load them further.
-                let is_link_saturated = pacer.lock().is_below_guaranteed_rate(Instant::now())
+                let is_link_saturated = pacer.lock().is_slowed_externally(Instant::now(), has_spare_capacity)
                     && limit.window.as_deref().is_some_and(Window::is_link_saturated);
                 LoadBatch { keys, is_link_saturated }
             }))
