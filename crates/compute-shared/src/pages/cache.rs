@@ -176,9 +176,9 @@ impl LockedSlot<'_> {
         read_count.fetch_add(1, Relaxed);
     }
 
-    /// Returns whether the page is cached. It then survives the next sweep.
+    /// Returns whether the page is cached. It then survives two sweeps, of which one admission can make one.
     pub fn retain_page(&self) -> bool {
-        self.way.inspect(|way| _ = self.set.usages[*way].fetch_max(1, Relaxed)).is_some()
+        self.way.inspect(|way| _ = self.set.usages[*way].fetch_max(2, Relaxed)).is_some()
     }
 
     pub fn record_use(&self) {

@@ -231,6 +231,10 @@ impl<'a> PageReader<'a> {
         self.staged_pages.cancel_prediction(key, || self.fetcher.is_pending(key));
     }
 
+    pub(super) fn has_requested_page(&self, key: &Key) -> bool {
+        self.fetcher.is_pending(key) || self.staged_pages.has_page(key)
+    }
+
     fn request_early(&mut self, keys: impl Iterator<Item = Key>, max_pending_pages: usize, backend: &impl Backend) {
         if !self.fetcher.has_failed_within(PREFETCH_SUSPENSION) {
             // A prefetch is a hint, and the read that follows reports a lasting failure.
@@ -245,9 +249,11 @@ impl<'a> PageReader<'a> {
         backend: &impl Backend,
     ) -> Result<()> {
         let server = self.fetcher.get_server();
+        // A repeated scan's next pages are the oldest in the cache. Each that is evicted before its use costs a round trip.
         let keys = keys
             .take(max_pending_pages)
-            .filter(|key| !self.fetcher.is_pending(key) && !self.staged_pages.has_page(key));
+            .filter(|key| !self.has_requested_page(key))
+            .filter(|key| !server.lock_slot(key).is_ok_and(|slot| slot.retain_page()));
         let pages = server.select_fetchable_pages(keys)?;
         if pages.is_empty() {
             return Ok(());

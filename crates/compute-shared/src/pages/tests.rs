@@ -468,6 +468,27 @@ fn scan_keeps_hot_pages_cached_and_discards_outdated_readahead() {
 }
 
 #[test]
+fn repeated_scan_evicts_no_page_that_its_readahead_has_skipped() {
+    const PAGE_COUNT: u32 = 4096;
+    const DISTANCE: u32 = 128;
+    let server = TestServer::start_with_cache(2 << 20, true);
+    for block in 0..PAGE_COUNT {
+        server.page_server.add_version(get_key(block), START_LSN, build_page(START_LSN, block));
+    }
+    let (mut reader, backend) = (PageReader::new(&server), MockBackend::new(&server));
+    let mut page = ZERO_PAGE;
+    for position in 0..5 * PAGE_COUNT {
+        let block = position % PAGE_COUNT;
+        let next_keys = std::iter::once(get_key((position + DISTANCE) % PAGE_COUNT));
+        let is_available =
+            reader.has_requested_page(&get_key(block)) || server.lock_slot(&get_key(block)).unwrap().has_page();
+        assert!(position < DISTANCE || is_available, "the page at position={position} needs a round trip");
+        reader.read_ahead(get_key(block), &mut [&mut page], next_keys, Access::Scan, &backend).unwrap();
+        assert!(page == build_page(START_LSN, block));
+    }
+}
+
+#[test]
 fn pages_stay_current_while_the_mapped_prefix_of_the_cache_grows() {
     use rand::prelude::*;
     const CACHE_BYTES: u64 = 5 << 20;
