@@ -78,3 +78,19 @@ table.
   time (17.3 s against 18.8 s) and the elapsed times stayed within the noise. Most faults are the caches' first growth.
 - Replies are compressed whenever the server is on another host. On a link of several GB/s that costs more than it
   saves. A connection cannot see the link's load, because hundreds of them share it, so there is no automatic rule.
+
+## A repeated scan evicted its own next pages
+
+A remote scan took 22 to 25 µs a page, of which the backend ran for only 12 to 14. We suspected the socket buffers and the stripes.
+A trace showed requests for single pages, and 900 waits in each scan of 38,400 pages. Readahead skips cached pages. The oldest
+of those are the ones just ahead of a repeated scan, so its own admissions evicted them before their use, and each cost a round trip.
+
+A model of the cache, with 96 sets and that table, gave:
+
+|Usage that readahead gives a skipped page|Pages evicted before their use, in each scan|
+|---|---|
+|Unchanged|619–931|
+|At least 1|0–75|
+|**At least 2**|0|
+
+Copying the skipped pages into the backend would make that exact, but each copy would need a check against later writes.

@@ -86,6 +86,18 @@ With 3 GB, on the other host, 7,000 gave 6,101. We then used 5,000, and did not 
 No client saw an error, a disconnect or a wrong answer. `bench verify` found the last run's 177,814 orders on `main`. The other runs' orders and
 the restored branches were not verified.
 
+## The restored host's cores
+
+Those runs' logs show what filled the restored host. The page servers were 60% idle. The reads alone took 1.5 of its 8 cores, and
+the warming with the allocation of huge pages took about 5, for 45,000 pages a second. So the guaranteed 64,000 would never have applied.
+
+- **The guarantee of a restore or failover now starts at a fifth,** and rises over 60 s. A saturated host finishes at most 24 s later.
+- **The allocation of huge pages lasted as long as the warming:** 6 s for 1 GB of shared buffers, and 23 to 51 s for 5.5 GB. It must skip
+  the buffers in use on a busy server, but counted the backends only at its start, when a restored server has none. It now counts them for each page.
+
+One machine could not judge either change, because its other work decided whether cores were idle. The question for separate machines:
+with 3 and 16 GB hot, does reaching full speed take less time with these rules than with a constant guarantee, or with no pacer?
+
 ## Next steps
 
 - Measure the chosen rule on an idle machine, for restores and swaps. Only the fixed limits above were.
