@@ -93,4 +93,7 @@ A model of the cache, with 96 sets and that table, gave:
 |At least 1|0–75|
 |**At least 2**|0|
 
+`page-costs.sh` alternated the builds on 16 cores, with TLS and 0.5 ms round trips. A page took 21.3, 26.5 and 22.1 µs before, and
+9.2, 9.1 and 9.7 after. Stock PostgreSQL took 6.9 to 7.3 from memory. A first scan never had these waits.
+
 Copying the skipped pages into the backend would make that exact, but each copy would need a check against later writes.

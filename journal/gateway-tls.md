@@ -35,3 +35,6 @@ No function in user space had 1%. The thread had about a sixth of the path's CPU
 That cannot give 1.2 times PgBouncer, which makes [the same system calls](gateway-forwarding.md#the-floor), so nothing was changed.
 
 Only removing the hop can: a [socket loan](socket-loans.md) with the TLS keys in the kernel. The test kernel lacks `CONFIG_TLS`, so that was not built.
+
+On 16 cores of a busy machine, 8 readers had 16,982, 9,198 and 16,988 reads a second through the gateway, and 10,897, 12,732 and 17,336
+through PgBouncer. The gateway used 88, 139 and 82 µs for a read, against 83, 75 and 60. That noise exceeds any gain that is left in user space.
