@@ -98,3 +98,18 @@ restore runs verified all orders.
 The parent's dip is as deep with both builds, so the guess that warming's higher priority on the page servers would cause one is not
 confirmed. Its cause is not isolated. The parent, the warming server, the page servers and the link emulator share these cores, and
 the warming's 2–3 GB and the parent's commits pass through the same emulator.
+
+## From 204a753 to cd45a373
+
+Three alternating runs of 5 s on one idle 32-core machine, with 300 MB of orders through a gateway. The second run of 204a753 and the third of cd45a373 had CPU steal.
+
+|TPS|204a753|cd45a373|
+|---|---|---|
+|128 pipelined clients|34,500, 31,238, 31,201|31,585, 33,934, 30,828|
+|The same with TLS|28,904, 24,262, 27,955|26,923, 27,881, 26,192|
+|128 clients, one statement at a time|28,699, 24,961, 29,280|22,969, 24,141, 22,569|
+|The same with TLS|14,013, 11,676, 13,216|14,808, 14,534, 13,713|
+|One client|1,133, 1,139, 1,251|1,142, 1,265, 1,197|
+
+Only the third row is clearly worse. We expected new work in the shim for each statement, but on 16 cores it took 4.8% of the samples against 4.7%, at equal
+rates. The cores were idle for 25% instead of 22%, which points to the scheduler and the [backends' nice values](cpu-shares.md). That was not isolated.
