@@ -93,9 +93,36 @@ time_script() {
   time_reversal --run "$xid"
 }
 
+# The dump reads a new branch, as the restore does. Both include the primary key and ANALYZE.
+copy_with_pg_dump() {
+  local dump_directory=$BRANCHLINE_CLUSTER_DIR/dump
+  "$BRANCHLINE" branch create shop/dumped --before-xid "$xid" --replace 2>/dev/null
+  "$postgres_directory/bin/pg_dump" -Fd -Z0 -j4 -t archive -f "$dump_directory" "$("$BRANCHLINE" uri shop/dumped)"
+  "$postgres_directory/bin/pg_restore" -j4 -d "$("$BRANCHLINE" uri shop)" "$dump_directory"
+  run_sql shop 'ANALYZE archive'
+  rm -r "$dump_directory"
+}
+
+# Arguments are a label and a command that restores the table `archive`.
+time_table_copy() {
+  time_command "$@"
+  [[ $(run_sql shop "${checksum_query/accounts/archive}") == "$checksum" ]]
+}
+
+time_table() {
+  run_sql shop 'CREATE TABLE archive AS TABLE accounts' 'ALTER TABLE archive ADD PRIMARY KEY (id)' 'VACUUM archive'
+  commit_mistake "drop of $row_count rows" 'DROP TABLE archive'
+  for ((round = 0; round < ${TABLE_ROUNDS:-1}; round++)); do
+    time_table_copy '  table restore' "$BRANCHLINE" table restore shop archive --before-xid "$xid"
+    run_sql shop 'DROP TABLE archive'
+    time_table_copy '  pg_dump and pg_restore' copy_with_pg_dump
+    run_sql shop 'DROP TABLE archive'
+  done
+}
+
 exec 2>&1
 start_writers
-for name in ${CASES:-scattered update delete batched script late}; do
+for name in ${CASES:-scattered update delete batched script late table}; do
   "time_$name"
 done
 # It fails if the writers have ended after an error.

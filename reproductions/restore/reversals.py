@@ -185,6 +185,28 @@ def check_reversal_needs_restore_scope_and_runs_checks_as_owner(context):
     assert_true(wait_until(has_audit_entry, 30), "the audit log lacks the reversal")
 
 
+@define_case(timeout_seconds=300)
+def check_checks_run_with_search_path_of_their_owner(context):
+    """Trigger: the owner's own setting names the schema of a check's helper. Control: the helper is in `public`."""
+    schema = "rules" if context.should_inject_fault else "public"
+    shop = create_shop(
+        context,
+        2,
+        "CREATE ROLE application; CREATE SCHEMA rules AUTHORIZATION application",
+        "ALTER ROLE application IN DATABASE sales SET search_path = rules" if schema == "rules" else "SELECT",
+        f"CREATE FUNCTION {schema}.get_minimum() RETURNS int RETURN 0; SET search_path = {schema}, public",
+        "CREATE FUNCTION public.is_valid(int8) RETURNS bool LANGUAGE plpgsql AS 'BEGIN RETURN $1 >= get_minimum(); END'",
+        "ALTER TABLE orders OWNER TO application, ADD CHECK (is_valid(total::int8))",
+        # These match the reversal's own calls better than the built-in functions do.
+        f"CREATE FUNCTION {schema}.unnest(text[]) RETURNS text RETURN '7'",
+        f"CREATE FUNCTION {schema}.concat(orders.total%TYPE) RETURNS text RETURN '7'",
+    )
+    for statement in "UPDATE orders SET total = 0", "DROP TABLE orders", "TRUNCATE orders":
+        xid = commit_mistake(context, shop, f"SET search_path = {schema}, public; {statement}")
+        assert_equal(f"rows of {statement}", sum_rows(run_reversal(shop, [xid], "--apply")[0], "clean"), [2])
+        assert_equal(f"totals after {statement}", shop.run_writes(COUNT_TOTALS), [(10, 2)])
+
+
 @define_case(timeout_seconds=180)
 def check_write_during_reversal_is_a_conflict(context):
     """Trigger: a row gets an update to equal values after the reversal has read the WAL. Control: it is only locked."""

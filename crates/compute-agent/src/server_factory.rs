@@ -175,6 +175,8 @@ impl ServerFactory {
             true => WarmingLimits::for_local_copy(shared.get_statistics().capacity_pages),
             false => WarmingLimits::choose(&spec.compute, is_standby, self.start_queue.get_burst_detector()),
         };
+        let limits =
+            if branchline_jobs::is_snapshot_name(&branch_record.name) { limits.omit_hot_set() } else { limits };
         let warmer = Warmer::start(&self.warming, branch, read_lsn, &state, shared.clone(), limits);
         let local_service = local_service.map(|service| service.serve_until(warmer.wait_until_complete()));
         let shared_guard = SharedServerGuard::start(

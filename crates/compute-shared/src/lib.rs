@@ -93,7 +93,12 @@ pub const UNLOGGED_WRITES_MAGIC: &[u8] = b"BLNOWAL\x01";
 /// The OID of the role as which a superuser's `COPY` runs, or zero. Setting it also makes functions run as their owners.
 pub const COPY_ROLE_SETTING: &str = "branchline.copy_role";
 /// A table's OID and block numbers, separated by spaces. Setting it in an agent's session prefetches those pages.
-pub const PREFETCH_SETTING: &str = "branchline.prefetch_blocks";
+pub const PREFETCH_BLOCKS_SETTING: &str = "branchline.prefetch_blocks";
+/// Like [`PREFETCH_BLOCKS_SETTING`], with a B-tree's OID, a space and keys. A key's first field is empty or a TID's two numbers,
+/// separated by a space. Each further field is `=` and the text of a leading column's value, or is empty for null.
+pub const PREFETCH_KEYS_SETTING: &str = "branchline.prefetch_keys";
+pub const PREFETCH_KEY_SEPARATOR: char = '\x1e';
+pub const PREFETCH_VALUE_SEPARATOR: char = '\x1f';
 /// The environment variable that tells the shim its inherited descriptors, separated by commas.
 pub const DESCRIPTORS_VARIABLE: &str = "BRANCHLINE_DESCRIPTORS";
 /// Returns once the log has committed all WAL in a primary's buffers. It requires a superuser.

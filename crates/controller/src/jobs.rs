@@ -3,7 +3,10 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use branchline_jobs::{CancelJob, GetJobProgress, JobStatus, JobTask, ReadJobOutput, RunJob, SnapshotId};
+use branchline_jobs::{
+    CancelJob, GetJobProgress, JOB_ID_LENGTH, JobStatus, JobTask, ReadJobOutput, RunJob, SnapshotId,
+    format_snapshot_prefix,
+};
 use branchline_metadata::Transaction;
 use branchline_metadata::records::{BranchRecord, ComputeRecord, DatabaseRecord, Masking};
 use branchline_types::{BranchId, ComputeId, Error, ErrorKind, Lsn, NodeName, Result};
@@ -29,11 +32,7 @@ const MAX_RESTART_COUNT: u32 = 20;
 const SNAPSHOT_TTL_SECONDS: u64 = 2 * 86_400;
 
 pub fn get_job_id(request_id: &str) -> String {
-    request_id.chars().take(16).collect()
-}
-
-fn format_snapshot_prefix(job: &str) -> String {
-    format!("job-{job}-")
+    request_id.chars().take(JOB_ID_LENGTH).collect()
 }
 
 pub async fn delete_snapshot(controller: &Controller, database: &DatabaseRecord, id: BranchId) -> Result<()> {

@@ -22,6 +22,7 @@ use crate::{first_shard, history, jobs, names, targets};
 const MAX_XID_COUNT: usize = 10_000;
 const MAX_JOB_COUNT: usize = 16;
 const MAX_CONCURRENT_SEARCHES: usize = 16;
+const MAX_CONCURRENT_PROBES: usize = 4;
 const MIN_START_DISTANCE_BYTES: u64 = 64 << 10;
 
 pub fn validate_selection(xids: &[u64], run: Option<u64>) -> Result<()> {
@@ -115,9 +116,8 @@ async fn find_start_lsn(
     xid: u64,
     end_lsn: Lsn,
 ) -> Result<Lsn> {
-    let mut distance = MIN_START_DISTANCE_BYTES;
-    loop {
-        let target = Target::Lsn(Lsn(end_lsn.0.saturating_sub(distance)));
+    let probe_distance = |doubling_count| async move {
+        let target = Target::Lsn(Lsn(end_lsn.0.saturating_sub(MIN_START_DISTANCE_BYTES << doubling_count)));
         let (ancestry, is_oldest) = match targets::resolve_target(controller, database, source, target).await {
             Err(error) if error.kind == ErrorKind::Refused => {
                 (targets::resolve_oldest_state(controller, database, source).await?, true)
@@ -125,16 +125,19 @@ async fn find_start_lsn(
             result => (result?, false),
         };
         let call = GetNextXid { branch: ancestry[0].branch, lsn: ancestry[0].position.lsn };
-        if first_shard::call_first_shard(controller, database.id, &call).await? <= xid {
-            return Ok(call.lsn);
+        Ok::<_, Error>((call.lsn, first_shard::call_first_shard(controller, database.id, &call).await?, is_oldest))
+    };
+    let doubling_counts = 0..=MIN_START_DISTANCE_BYTES.leading_zeros();
+    let mut probes = stream::iter(doubling_counts).map(probe_distance).buffered(MAX_CONCURRENT_PROBES);
+    while let Some((lsn, next_xid, is_oldest)) = probes.try_next().await? {
+        if next_xid <= xid {
+            return Ok(lsn);
         }
         if is_oldest {
-            return Err(Error::refused(format!(
-                "transaction {xid} began before the retained history; use `branchline restore`"
-            )));
+            break;
         }
-        distance *= 2;
     }
+    Err(Error::refused(format!("transaction {xid} began before the retained history; use `branchline restore`")))
 }
 
 /// Tells whether a release before 0.2.0 wrote any of `range`. `logs` has each log of the history with its last LSN.

@@ -7,8 +7,21 @@ use branchline_types::{BranchId, ComputeId, DatabaseId, Lsn, Result};
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 
+pub const JOB_ID_LENGTH: usize = 16;
+
 /// It is random, so that a restarted job gets no branch that it has written to.
 pub type SnapshotId = u32;
+
+/// A snapshot's branch is named with this prefix and its `SnapshotId`.
+pub fn format_snapshot_prefix(job: &str) -> String {
+    format!("job-{job}-")
+}
+
+/// A user's branch can have such a name too, so the result may only affect speed.
+pub fn is_snapshot_name(branch_name: &str) -> bool {
+    let parts = branch_name.strip_prefix("job-").and_then(|suffix| suffix.rsplit_once('-'));
+    parts.is_some_and(|(job, id)| job.len() == JOB_ID_LENGTH && id.parse::<SnapshotId>().is_ok())
+}
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub enum JobKind {

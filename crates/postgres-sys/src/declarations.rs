@@ -311,6 +311,7 @@ declare_postgres_interface! {
         T_AlterTableStmt: c_uint;
         T_CopyStmt: NodeTag;
         T_CustomScan: c_uint;
+        T_ErrorSaveContext: NodeTag;
         T_ReturnSetInfo: NodeTag;
         T_TriggerData: NodeTag;
         VISIBILITYMAP_ALL_VISIBLE: u8;
@@ -355,6 +356,7 @@ declare_postgres_interface! {
         COMPACT_ATTRIBUTE_SIZE = "sizeof(CompactAttribute)";
         CONTEXT_CALLBACK_SIZE = "sizeof(MemoryContextCallback)";
         CURRENT_POSITION_OFFSET = "offsetof(BTScanOpaqueData, currPos)";
+        ERROR_SAVE_CONTEXT_SIZE = "sizeof(ErrorSaveContext)";
         FIRST_ARGUMENT_OFFSET = "offsetof(FunctionCallInfoBaseData, args[0].value)";
         FIRST_HEAP_BLOCK_OFFSET = "offsetof(BTScanPosData, items[0].heapTid.ip_blkid)";
         FIRST_SEARCH_COLUMN_OFFSET = "offsetof(BTScanInsertData, scankeys)";
@@ -438,7 +440,7 @@ declare_postgres_interface! {
         AlterTableStmt { relation: *mut RangeVar, cmds: *mut List }
         BTArrayKeyInfo { scan_key: c_int, num_elems: c_int, elem_values: *mut Datum, cur_elem: c_int }
         BTReadPageState { continuescan: bool }
-        BTScanInsertData { keysz: c_int }
+        BTScanInsertData { keysz: c_int, scantid: *mut ItemPointerData }
         BTScanOpaqueData {
             numberOfKeys: c_int, keyData: *mut ScanKeyData, numArrayKeys: c_int, needPrimScan: bool,
             arrayKeys: *mut BTArrayKeyInfo, orderProcs: *mut FmgrInfo
@@ -481,7 +483,9 @@ declare_postgres_interface! {
         FmgrBuiltin { funcName: *const c_char }
         FmgrInfo { fn_addr: PGFunction, fn_oid: Oid }
         FormData_pg_class { oid: Oid, relnamespace: Oid, relpersistence: c_char, relkind: c_char }
-        FormData_pg_index { indnatts: short, indnkeyatts: short }
+        FormData_pg_index {
+            indexrelid: Oid, indrelid: Oid, indnatts: short, indnkeyatts: short, indisunique: bool, indisvalid: bool
+        }
         FunctionCallInfoBaseData { flinfo: *mut FmgrInfo, context: *mut Node, resultinfo: *mut Node, nargs: short }
         GucStack {}
         HASHCTL { keysize: usize, entrysize: usize }
@@ -809,6 +813,10 @@ declare_postgres_interface! {
         fn IsInParallelMode() -> bool;
         fn IsLogicalWorker() -> bool;
         fn InitProcessPhase2();
+        fn InputFunctionCallSafe(
+            info: *mut FmgrInfo, text: *mut c_char, parameter: Oid, modifier: c_int, error_context: *mut Node,
+            result: *mut Datum
+        ) -> bool;
         fn IsTransactionBlock() -> bool;
         fn IsTransactionOrTransactionBlock() -> bool;
         fn IsTransactionState() -> bool;
@@ -943,7 +951,10 @@ declare_postgres_interface! {
         fn fmgr_info_copy(destination: *mut FmgrInfo, source: *mut FmgrInfo, context: *mut MemoryContextData);
         fn fmgr_symbol(function: Oid, library: *mut *mut c_char, symbol: *mut *mut c_char);
         fn func_volatile(function: Oid) -> c_char;
+        fn getBaseType(type_oid: Oid) -> Oid;
+        fn getTypeInputInfo(type_oid: Oid, function: *mut Oid, parameter: *mut Oid);
         fn get_attname(relation: Oid, column: AttrNumber, is_missing_allowed: bool) -> *mut c_char;
+        fn get_atttype(relation: Oid, column: AttrNumber) -> Oid;
         fn get_backup_status() -> SessionBackupState;
         fn get_database_name(database: Oid) -> *mut c_char;
         fn get_func_leakproof(function: Oid) -> bool;
@@ -956,6 +967,7 @@ declare_postgres_interface! {
         fn get_rel_name(relation: Oid) -> *mut c_char;
         fn get_rel_namespace(relation: Oid) -> Oid;
         fn get_rel_persistence(relation: Oid) -> c_char;
+        fn get_rel_relam(relation: Oid) -> Oid;
         fn get_rel_relispartition(relation: Oid) -> bool;
         fn get_rel_relkind(relation: Oid) -> c_char;
         fn get_role_oid(name: *const c_char, is_missing_allowed: bool) -> Oid;
@@ -1038,6 +1050,7 @@ declare_postgres_interface! {
         fn table_slot_create(relation: *mut RelationData, slots: *mut *mut List) -> *mut TupleTableSlot;
         fn text_to_cstring(value: *const text) -> *mut c_char;
         fn try_relation_open(relation: Oid, lock_mode: c_int) -> *mut RelationData;
+        fn type_is_enum(type_oid: Oid) -> bool;
         fn visibilitymap_get_status(relation: *mut RelationData, block: BlockNumber, buffer: *mut c_int) -> u8;
         fn xactGetCommittedInvalidationMessages(
             messages: *mut *mut SharedInvalidationMessage, affects_init_file: *mut bool

@@ -260,6 +260,7 @@ pub const TYPEOID: c_int = 82;
 pub const T_AlterTableStmt: c_uint = 146;
 pub const T_CopyStmt: NodeTag = 157;
 pub const T_CustomScan: c_uint = 355;
+pub const T_ErrorSaveContext: NodeTag = 447;
 pub const T_ReturnSetInfo: NodeTag = 383;
 pub const T_TriggerData: NodeTag = 442;
 pub const VISIBILITYMAP_ALL_VISIBLE: u8 = 1;
@@ -301,6 +302,7 @@ pub const COMPACT_ATTRIBUTES_OFFSET: usize = 24;
 pub const COMPACT_ATTRIBUTE_SIZE: usize = 16;
 pub const CONTEXT_CALLBACK_SIZE: usize = 24;
 pub const CURRENT_POSITION_OFFSET: usize = 88;
+pub const ERROR_SAVE_CONTEXT_SIZE: usize = 16;
 pub const FIRST_ARGUMENT_OFFSET: usize = 32;
 pub const FIRST_HEAP_BLOCK_OFFSET: usize = 48;
 pub const FIRST_SEARCH_COLUMN_OFFSET: usize = 24;
@@ -405,6 +407,7 @@ impl BTReadPageState {
 
 impl BTScanInsertData {
     pub const keysz: Field<Self, c_int> = Field::new(16);
+    pub const scantid: Field<Self, *mut ItemPointerData> = Field::new(8);
 }
 
 impl BTScanOpaqueData {
@@ -535,8 +538,12 @@ impl FormData_pg_class {
 }
 
 impl FormData_pg_index {
+    pub const indexrelid: Field<Self, Oid> = Field::new(0);
+    pub const indrelid: Field<Self, Oid> = Field::new(4);
     pub const indnatts: Field<Self, short> = Field::new(8);
     pub const indnkeyatts: Field<Self, short> = Field::new(10);
+    pub const indisunique: Field<Self, bool> = Field::new(12);
+    pub const indisvalid: Field<Self, bool> = Field::new(18);
 }
 
 impl FunctionCallInfoBaseData {

@@ -7,7 +7,7 @@ use branchline_types::Result;
 
 use crate::chains::Chain;
 use crate::mistake::{Mistake, Purpose};
-use crate::values::RowValues;
+use crate::values::{DEFAULT_READER_COUNT, RowValues};
 use crate::{DiffReport, DiffTask, RowStatus, TableDiff};
 
 fn get_status(chain: &Chain) -> RowStatus {
@@ -37,7 +37,7 @@ pub async fn run_diff(context: &JobContext, task: DiffTask) -> Result<DiffReport
         }
     }
     rows.truncate(task.max_row_count.unwrap_or(usize::MAX));
-    let values = RowValues::load(&mistake, &rows, 1).await?;
+    let values = RowValues::load(&mistake, &rows, DEFAULT_READER_COUNT).await?;
     for &index in rows.iter() {
         let chain = mistake.get_chain(index);
         context.write_output(&mistake.describe_row(&chain, get_status(&chain), values.read_row(index)?))?;

@@ -19,6 +19,7 @@ mod diff;
 mod heap_records;
 mod marker;
 mod mistake;
+mod prefetch;
 mod reversal;
 mod session;
 mod spool;

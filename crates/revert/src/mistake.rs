@@ -75,12 +75,14 @@ impl<'a> Mistake<'a> {
     pub async fn load(context: &'a JobContext, transactions: &TransactionSet, purpose: Purpose<'a>) -> Result<Self> {
         FILE_DIRECTORY.set(context.host.directory.clone());
         context.report_progress("finding the commits".into());
+        // Its server starts during the search.
+        let last_snapshot = context.open_snapshot(transactions.end_lsn);
         let (commits, Files { written: mut files, created, unlogged_tables: written_oids }) =
             find_commits(&context.host.log, transactions).await?;
         let database = find_database(&files)?;
         let last_state = 2 * commits.len() as StateIndex - 1;
-        let open_snapshot = |state| (state, context.open_snapshot(get_state_lsn(&commits, state)));
-        let snapshots: HashMap<_, _> = [last_state, 0].into_iter().map(open_snapshot).collect();
+        let first_snapshot = context.open_snapshot(get_state_lsn(&commits, 0));
+        let snapshots = HashMap::from_iter([(0, first_snapshot), (last_state, last_snapshot)]);
         let session = Session::open_snapshot(&snapshots[&last_state], database).await?;
 
         let (names, is_inclusion, truncated_tables) = match purpose {

@@ -2,18 +2,22 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use branchline_jobs::JobContext;
+use branchline_jobs::{JobContext, Snapshot};
 use branchline_postgres_format::Oid;
 use branchline_types::Result;
 use futures::future::try_join_all;
+use itertools::Itertools;
 
 use crate::apply::{Outcome, Reverter, Target, Verdict, find_replaced_rows, load_policies};
 use crate::chains::{ChainIndex, ChainState};
 use crate::mistake::{Mistake, Purpose};
-use crate::session::{Row, Session, SqlResult};
-use crate::values::RowValues;
+use crate::prefetch::prefetch_blocks;
+use crate::session::{Row, Session, SqlError, SqlResult};
+use crate::values::{DEFAULT_READER_COUNT, RowValues};
 use crate::{LaterState, RevertReport, RevertTask, RowStatus, TableReversal};
 
+/// With a page for each, they fill half of a temporary branch's cache.
+const MAX_PREFETCHED_ROWS: usize = 12_000;
 /// Advisory locks. One job of a database holds the first, and each session that can write for a job shares the second.
 const JOB_LOCK: i64 = i64::from_be_bytes(*b"BLREVERT");
 const WRITER_LOCK: i64 = JOB_LOCK + 1;
@@ -34,6 +38,31 @@ async fn open_exclusive_sessions(mistake: &Mistake<'_>, session_count: usize) ->
     Ok(sessions)
 }
 
+async fn open_rehearsal_sessions(
+    mistake: &Mistake<'_>,
+    snapshot: &Snapshot<'_>,
+    session_count: usize,
+) -> SqlResult<Vec<Session>> {
+    let open_session = |_| Session::open(async |name| snapshot.open_session(name).await, mistake.database);
+    try_join_all((0..session_count).map(open_session)).await
+}
+
+/// A rehearsal writes the live versions, and its unique checks visit the earlier ones. Their pages are known before their values.
+async fn prefetch_table_pages(mistake: &Mistake<'_>, session: &Session, rows: &[ChainIndex]) -> SqlResult<()> {
+    let chains = rows.iter().rev().take(MAX_PREFETCHED_ROWS).map(|&index| mistake.get_chain(index));
+    let locations =
+        chains.flat_map(|chain| [chain.live.map(|live| live.0), chain.before.map(|before| before.location)]);
+    // A transaction that is prepared on that branch can have locked a table, which the rehearsal itself reports.
+    session.execute_statements("BEGIN; SET LOCAL lock_timeout = 50").await?;
+    for (table, blocks) in locations.flatten().map(|location| (location.table, location.tid.0)).into_group_map() {
+        match prefetch_blocks(session, table, blocks.into_iter()).await {
+            Err(SqlError::Contention) => break,
+            result => result?,
+        }
+    }
+    session.execute_statements("ROLLBACK").await
+}
+
 /// Writes each conflict and each merged row to the job's output.
 pub async fn run_reversal(context: &JobContext, task: RevertTask) -> Result<RevertReport> {
     revert_each_row(context, &task, &[]).await
@@ -49,8 +78,8 @@ pub async fn revert_each_row(
     let mut rehearsal_snapshot = (!options.apply).then(|| context.open_snapshot(task.head_lsn));
     let mut mistake = Mistake::load(context, &task.transactions, purpose).await?;
     let policies = load_policies(&mistake.session, options).await?;
-    let job_count = options.job_count.unwrap_or(1);
-    let writer_count = if options.batched { job_count } else { 1 };
+    let reader_count = options.job_count.unwrap_or(DEFAULT_READER_COUNT);
+    let writer_count = options.job_count.filter(|_| options.batched).unwrap_or(1);
 
     let (mut live_sessions, mut head_lsn) = (Vec::new(), task.head_lsn);
     mistake.follow_chains(head_lsn).await?;
@@ -65,7 +94,13 @@ pub async fn revert_each_row(
         ChainState::Reverted { is_own_job, is_merged } => is_own_job && is_merged,
         _ => true,
     });
-    let values = RowValues::load(&mistake, &rows, job_count).await?;
+    let prepare_rehearsal = async {
+        let Some(snapshot) = rehearsal_snapshot.as_ref().filter(|_| !rows.is_empty()) else { return Ok(Vec::new()) };
+        let sessions = open_rehearsal_sessions(&mistake, snapshot, writer_count).await?;
+        prefetch_table_pages(&mistake, &sessions[0], &rows).await?;
+        Ok(sessions)
+    };
+    let (values, mut sessions) = tokio::try_join!(RowValues::load(&mistake, &rows, reader_count), prepare_rehearsal)?;
     mistake.snapshots.clear();
     rows.retain(|&index| !matches!(mistake.get_chain(index).state, ChainState::Reverted { .. }));
     mistake.sort_for_reversal(&mut rows);
@@ -81,9 +116,11 @@ pub async fn revert_each_row(
         && (!options.apply || options.batched || !options.skip_conflicts && rows.iter().any(is_conflict))
     {
         let snapshot = rehearsal_snapshot.take().unwrap_or_else(|| context.open_snapshot(head_lsn));
-        let open_session = |_| Session::open(async |name| snapshot.open_session(name).await, mistake.database);
-        let sessions = try_join_all((0..writer_count).map(open_session)).await?;
+        if sessions.is_empty() {
+            sessions = open_rehearsal_sessions(&mistake, &snapshot, writer_count).await?;
+        }
         let outcome = build_reverter(Target::Rehearsal).revert_rows(&sessions, &rows).await?;
+        drop(sessions);
         // Once batches have committed, no refusal can promise that nothing has changed.
         if !options.apply || outcome.has_conflicts() && !options.skip_conflicts && own_xids.is_empty() {
             return write_report(&mistake, &values, &outcome, false);

@@ -1,16 +1,17 @@
 //! SQL sessions. Values travel in their types' text formats, under settings that make those exact.
 
 use std::cell::RefCell;
+use std::rc::Rc;
 
-use branchline_compute_shared::PREFETCH_SETTING;
 use branchline_jobs::Snapshot;
 use branchline_postgres_format::Oid;
 use branchline_types::{Error, Lsn, Result};
-use foldhash::HashSet;
-use itertools::Itertools;
+use foldhash::{HashMap, HashSet};
 use serde::de::DeserializeOwned;
 use tokio_postgres::Client;
 use tokio_postgres::types::{ToSql, Type};
+
+use crate::prefetch::TableStorage;
 
 /// A row's values, in the order of its table's `columns`.
 pub type Row = Vec<Option<String>>;
@@ -75,6 +76,7 @@ pub type SqlResult<T> = Result<T, SqlError>;
 pub struct Session {
     pub client: Client,
     pub database_name: String,
+    pub storage_cache: RefCell<HashMap<Oid, Rc<TableStorage>>>,
     prepared_owners: RefCell<HashSet<Oid>>,
 }
 
@@ -94,7 +96,7 @@ impl Session {
         }
         let client = connect(Some(&database_name)).await?;
         client.batch_execute(SETTINGS).await?;
-        Ok(Self { client, database_name, prepared_owners: RefCell::default() })
+        Ok(Self { client, database_name, storage_cache: RefCell::default(), prepared_owners: RefCell::default() })
     }
 
     /// Nobody resolves a snapshot's prepared transactions, so their locks would block the job.
@@ -118,12 +120,6 @@ impl Session {
         self.execute_statements(SETTINGS).await
     }
 
-    /// Requests pages of `table` without waiting for them.
-    pub async fn prefetch_blocks(&self, table: Oid, blocks: impl Iterator<Item = u32>) -> SqlResult<()> {
-        let blocks = blocks.sorted_unstable().dedup().join(" ");
-        self.execute_statements(&format!("SET {PREFETCH_SETTING} = '{table} {blocks}'; RESET {PREFETCH_SETTING}")).await
-    }
-
     /// Each row of `query` is one JSON text.
     pub async fn query_json<T: DeserializeOwned>(
         &self,
@@ -140,21 +136,37 @@ impl Session {
         Ok(Lsn(self.query_json(query, &[]).await?[0]))
     }
 
+    /// Returns the `search_path` of a new session of `role`, which its checks can need. `pg_catalog` precedes those schemas.
+    pub async fn load_search_path(&self, role: Oid) -> SqlResult<String> {
+        let query = "SELECT concat_ws(', ', 'pg_catalog', nullif(btrim(coalesce( \
+            (SELECT substr(setting, length('search_path=') + 1) FROM pg_db_role_setting, unnest(setconfig) setting \
+                WHERE starts_with(setting, 'search_path=') AND setrole IN (0, $1) \
+                    AND setdatabase IN (0, (SELECT oid FROM pg_database WHERE datname = current_database())) \
+                ORDER BY setrole DESC, setdatabase DESC LIMIT 1), \
+            (SELECT setting FROM pg_file_settings WHERE lower(name) = 'search_path' AND error IS NULL ORDER BY seqno DESC LIMIT 1), \
+            (SELECT boot_val FROM pg_settings WHERE name = 'search_path'))), ''), 'pg_temp')";
+        Ok(self.client.query_typed_one(query, &[(&role, Type::OID)]).await?.get(0))
+    }
+
     /// Enables [`Self::query_as_owner`]. It must run outside a transaction, so that a reversal changes no catalog.
     pub async fn prepare_owner(&self, owner: Oid) -> SqlResult<()> {
         if !self.prepared_owners.borrow_mut().insert(owner) {
             return Ok(());
         }
-        let role = self.client.query_typed_one("SELECT $1::regrole::text", &[(&owner, Type::OID)]).await?;
+        let search_path = self.load_search_path(owner).await?;
+        let query = "SELECT $1::regrole::text, quote_literal(format( \
+            'BEGIN PERFORM set_config(''search_path'', %L, true); RETURN QUERY EXECUTE $1 USING $2; END', $2))";
+        let row = self.client.query_typed_one(query, &[(&owner, Type::OID), (&search_path, Type::TEXT)]).await?;
+        let (role, body): (&str, &str) = (row.get(0), row.get(1));
         let statements = format!(
             "CREATE FUNCTION pg_temp.run_as_{owner}(text, text[]) RETURNS SETOF text[] LANGUAGE plpgsql SECURITY DEFINER \
-            AS 'BEGIN RETURN QUERY EXECUTE $1 USING $2; END'; ALTER FUNCTION pg_temp.run_as_{owner} OWNER TO {}",
-            role.get::<_, &str>(0)
+            SET search_path FROM CURRENT AS {body}; ALTER FUNCTION pg_temp.run_as_{owner} OWNER TO {role}"
         );
         self.execute_statements(&statements).await
     }
 
     /// Runs a statement that can call users' functions, such as casts and checks. `$1` is `values`, and each row is a `text[]`.
+    /// It has the owner's `search_path`, so it must qualify each function, whose overloads in other schemas could match better.
     ///
     /// Unlike `SET ROLE`, a `SECURITY DEFINER` function cannot be left by such code. That code can still alter the function,
     /// change settings and declare cursors, so those are verified or reset.
@@ -171,7 +183,7 @@ impl Session {
 
 /// Returns an expression for a value's text format. A cast to `text` can differ from it.
 pub fn format_output(value: &str) -> String {
-    format!("CASE WHEN num_nulls({value}) = 0 THEN concat({value}) COLLATE \"C\" END")
+    format!("CASE WHEN pg_catalog.num_nulls({value}) = 0 THEN pg_catalog.concat({value}) COLLATE \"C\" END")
 }
 
 /// Rows for a statement of [`Session::query_as_owner`].
@@ -185,12 +197,15 @@ impl<'a> InputRows<'a> {
     pub fn new(row_count: usize, column_count: usize, get_value: impl Fn(usize, usize) -> Option<&'a str>) -> Self {
         let (mut functions, mut names, mut values) = (String::new(), String::new(), Vec::new());
         for column in 0..column_count {
-            functions += &format!("unnest($1[{}:{}]), ", values.len() + 1, values.len() + row_count);
+            functions += &format!("pg_catalog.unnest($1[{}:{}]), ", values.len() + 1, values.len() + row_count);
             names += &format!("c{column}, ");
             values.extend((0..row_count).map(|row| get_value(row, column)));
         }
         // `ROWS FROM` would first store each function's result.
-        Self { source: format!("(SELECT {functions}generate_series(1, {row_count})) d ({names}position)"), values }
+        Self {
+            source: format!("(SELECT {functions}pg_catalog.generate_series(1, {row_count})) d ({names}position)"),
+            values,
+        }
     }
 }
 

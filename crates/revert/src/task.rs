@@ -57,7 +57,7 @@ pub struct RevertTransactions {
     pub skip_tables: Vec<String>,
     /// Commits many short transactions instead of one.
     pub batched: bool,
-    /// Concurrent sessions. Defaults to 1.
+    /// Concurrent sessions. By default, up to 4 read and 1 writes.
     pub job_count: Option<usize>,
 }
 

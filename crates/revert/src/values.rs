@@ -13,25 +13,18 @@ use crate::chains::{ChainIndex, StateIndex, Version};
 use crate::collections::{LargeVec, collect_items};
 use crate::heap_records::Tid;
 use crate::mistake::Mistake;
+use crate::prefetch::{format_tid_condition, prefetch_blocks, prefetch_toast_values, split_by_blocks};
 use crate::session::{Row, Session, SqlResult, TID_PLAN, copy_row};
 use crate::spool::{Spool, SpoolEntry};
 
 const MAX_CONCURRENT_SNAPSHOTS: usize = 4;
+pub const DEFAULT_READER_COUNT: usize = 4;
 const ROWS_PER_READ: usize = 20_000;
+/// Fetching a page takes about as long as reading this many rows.
+const ROWS_PER_FETCHED_PAGE: usize = 10;
 
 pub fn format_tid((block, offset): Tid) -> String {
     format!("({block},{offset})")
-}
-
-/// Splits `items` into parts whose pages one call of [`Session::prefetch_blocks`] can request.
-pub fn split_by_blocks<T>(items: &mut [T], get_block: impl Fn(&T) -> u32) -> impl Iterator<Item = &mut [T]> {
-    const MAX_PART_BLOCKS: usize = 512;
-    let mut block_count = 0usize;
-    items.chunk_by_mut(move |left, right| {
-        let is_same_block = get_block(left) == get_block(right);
-        block_count += usize::from(!is_same_block);
-        is_same_block || !block_count.is_multiple_of(MAX_PART_BLOCKS)
-    })
 }
 
 fn parse_version(row: &SimpleQueryRow) -> Option<(Tid, u32)> {
@@ -49,12 +42,12 @@ pub async fn read_versions(
     let columns: String = table.columns.iter().flat_map(|column| [", ", &column.quoted_name]).collect();
     let mut tids: Vec<_> = tids.zip(0..).collect();
     tids.sort_unstable();
-    session.execute_statements(TID_PLAN).await?;
     for part in split_by_blocks(&mut tids, |((block, _), _)| *block) {
-        session.prefetch_blocks(table.oid, part.iter().map(|((block, _), _)| *block)).await?;
-        let tid_list =
-            part.iter().format_with(",", |((block, offset), _), write| write(&format_args!("\"({block},{offset})\"")));
-        let query = format!("SELECT ctid, xmin{columns} FROM ONLY {} WHERE ctid = ANY ('{{{tid_list}}}')", table.name);
+        let part_tids = part.iter().map(|(tid, _)| *tid);
+        prefetch_blocks(session, table.oid, part_tids.clone().map(|(block, _)| block)).await?;
+        prefetch_toast_values(session, table, 0..table.columns.len(), part_tids.clone()).await?;
+        let condition = format_tid_condition(part_tids);
+        let query = format!("{TID_PLAN}; SELECT ctid, xmin{columns} FROM ONLY {} WHERE {condition}", table.name);
         let mut messages = std::pin::pin!(session.client.simple_query_raw(&query).await?);
         while let Some(message) = messages.try_next().await? {
             let SimpleQueryMessage::Row(row) = message else { continue };
@@ -163,7 +156,9 @@ impl RowValues {
             }
             Ok::<_, Error>(())
         };
-        let part_length = reads.len().div_ceil(session_count).max(ROWS_PER_READ);
+        let page_count = reads.iter().map(|read| read.version.location.tid.0).dedup().count();
+        let part_count = (reads.len() + ROWS_PER_FETCHED_PAGE * page_count).div_ceil(ROWS_PER_READ);
+        let part_length = reads.len().div_ceil(part_count.min(session_count));
         futures::future::try_join_all(reads.chunks(part_length).map(read_part)).await.map(drop)
     }
 

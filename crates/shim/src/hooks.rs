@@ -160,7 +160,7 @@ unsafe extern "C" fn process_utility(
             token_confinement::disable_event_triggers_in_script();
             restore_confinement::wrap_utility_statement(command, run_next_hook);
             if command == b"SET" {
-                index_prefetch::prefetch_announced_blocks();
+                index_prefetch::prefetch_announced_pages();
             }
             if tag == sys::CMDTAG_CHECKPOINT {
                 explicit_flush::wait_for_written_wal(Lsn::MAX);

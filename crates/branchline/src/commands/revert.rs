@@ -80,7 +80,7 @@ pub struct RevertArguments {
     /// Commit many short transactions instead of one
     #[arg(long)]
     batched: bool,
-    /// Sessions that read rows, and with --batched also write them [default: 1]
+    /// Sessions that read rows, and with --batched also write them [default: up to 4 read, and 1 writes]
     #[arg(long, value_name = "N")]
     jobs: Option<usize>,
 }

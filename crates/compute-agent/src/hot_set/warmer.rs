@@ -55,6 +55,7 @@ const MAX_PAGES_PER_CATALOG: u32 = 128;
 pub struct WarmingLimits {
     streams: StreamOptions,
     max_page_count: usize,
+    loads_hot_set: bool,
     start_delay: Duration,
     /// A test branch has it. In a burst it reads its pages on demand, because warming would cost more than its start.
     burst_detector: Option<BurstDetector>,
@@ -81,6 +82,7 @@ impl WarmingLimits {
                 uses_idle_cores: !spec.is_test_branch,
             },
             max_page_count,
+            loads_hot_set: true,
             start_delay: Duration::ZERO,
             burst_detector: (spec.is_test_branch && !is_standby).then_some(burst_detector),
         }
@@ -88,6 +90,11 @@ impl WarmingLimits {
 
     fn get_max_page_count(&self) -> usize {
         if self.burst_detector.as_ref().is_some_and(BurstDetector::is_burst) { 0 } else { self.max_page_count }
+    }
+
+    /// Loads only the catalogs' pages, for a server whose sessions announce their other reads.
+    pub fn omit_hot_set(self) -> Self {
+        Self { loads_hot_set: false, ..self }
     }
 
     /// For a server that takes clients at once, and whose misses read local versions.
@@ -102,6 +109,7 @@ impl WarmingLimits {
         Self {
             streams,
             max_page_count: usize::MAX,
+            loads_hot_set: true,
             start_delay: max_copy_time.min(MAX_LOCAL_COPY_DELAY),
             burst_detector: None,
         }
@@ -184,7 +192,7 @@ impl Warmer {
             sleep_until(start_time).await;
             let mut stopwatch = Stopwatch::start();
             let warm_cache = async {
-                if limits.get_max_page_count() == 0 {
+                if !limits.loads_hot_set || limits.get_max_page_count() == 0 {
                     return Ok(0);
                 }
                 let HotSet { id, pages } = load_hot_set(&context, branch, lsn, order).await?;

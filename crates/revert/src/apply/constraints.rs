@@ -8,6 +8,7 @@ use branchline_types::Result;
 use super::plan::RowWrite;
 use crate::catalog::{KeyLookup, KeyRole, Tables};
 use crate::chains::ChainIndex;
+use crate::prefetch::prefetch_keys;
 use crate::session::{InputRows, Row, Session, SqlError, SqlResult, parse_position};
 use crate::spool::{Spool, SpoolEntry};
 
@@ -21,6 +22,7 @@ pub async fn filter_keys(
     build_condition: impl FnOnce(String) -> String,
 ) -> SqlResult<Keys> {
     let Some((_, first_key)) = keys.first() else { return Ok(keys) };
+    prefetch_keys(session, lookup.oid, &lookup.column_numbers, keys.iter().map(|(_, key)| (None, key))).await?;
     let InputRows { source, values } =
         InputRows::new(keys.len(), first_key.len(), |row, column| keys[row].1[column].as_deref());
     let condition = build_condition(format!("FROM {} t WHERE {}", lookup.table, lookup.condition));
@@ -79,7 +81,8 @@ impl ChangedKeys {
             let violating_keys = if check.role == KeyRole::DeferrableUnique {
                 // No query sees the duplicate of an open transaction.
                 session.execute_statements(&format!("LOCK ONLY {} IN SHARE ROW EXCLUSIVE MODE", table.name)).await?;
-                filter_keys(session, &check.parent, keys, |rows| format!("(SELECT count(*) {rows}) > 1")).await?
+                filter_keys(session, &check.parent, keys, |rows| format!("(SELECT pg_catalog.count(*) {rows}) > 1"))
+                    .await?
             } else {
                 let (mut partial_keys, keys): (Keys, Keys) = keys.into_iter().partition(|(_, key)| key.contains(&None));
                 partial_keys.retain(|_| check.is_match_full && check.role == KeyRole::Child);

@@ -5,8 +5,10 @@ use branchline_types::{Error, Result};
 
 use super::plan::RowWrite;
 use crate::catalog::{Table, Tables};
+use crate::heap_records::Tid;
+use crate::prefetch::{prefetch_blocks, prefetch_keys, prefetch_toast_values, split_by_blocks};
 use crate::session::{InputRows, Session, SqlError, SqlResult, TID_PLAN, format_output, parse_position};
-use crate::values::{format_tid, split_by_blocks};
+use crate::values::format_tid;
 
 /// In the order that frees unique keys before it uses them.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -37,8 +39,34 @@ fn classify_write(RowWrite { chain, new, .. }: &RowWrite) -> (Action, Oid) {
     }
 }
 
-fn get_live_block(write: &RowWrite) -> Option<u32> {
-    write.chain.live.map(|(location, _)| location.tid.0)
+fn get_live_tid(write: &RowWrite) -> Option<Tid> {
+    write.chain.live.map(|(location, _)| location.tid)
+}
+
+/// Returns the row's page before the mistake, or else its current one. The mistake can have moved scattered rows to adjacent pages.
+fn get_original_block(write: &RowWrite) -> u32 {
+    write.chain.before.map_or(write.chain.last_location, |version| version.location).tid.0
+}
+
+/// `writes` have one action and one table.
+async fn prefetch_writes(session: &Session, tables: &Tables, writes: &[RowWrite]) -> SqlResult<()> {
+    let (action, oid) = classify_write(&writes[0]);
+    let (table, live_tids) = (&tables[&oid], writes.iter().filter_map(get_live_tid));
+    prefetch_blocks(session, oid, live_tids.clone().map(|(block, _)| block)).await?;
+    let column_numbers = Vec::from_iter(table.columns.iter().map(|column| column.number));
+    let new_rows = writes.iter().filter_map(|write| Some((get_live_tid(write), write.new.as_ref()?)));
+    prefetch_keys(session, oid, &column_numbers, new_rows).await?;
+    if action != Action::Insert {
+        let is_replaced = |&index: &usize| action != Action::Update || is_column_changed(writes, index);
+        prefetch_toast_values(session, table, (0..table.columns.len()).filter(is_replaced), live_tids).await?;
+    }
+    Ok(())
+}
+
+fn is_column_changed(writes: &[RowWrite], index: usize) -> bool {
+    writes.iter().any(|write| {
+        write.new.as_ref().is_some_and(|new| write.old.as_ref().is_none_or(|old| old[index] != new[index]))
+    })
 }
 
 fn find_assignable_column(table: &Table) -> Option<usize> {
@@ -46,13 +74,9 @@ fn find_assignable_column(table: &Table) -> Option<usize> {
 }
 
 fn list_written_columns(table: &Table, action: Action, writes: &[RowWrite]) -> Result<Vec<usize>> {
-    let is_changed = |index: usize| {
-        writes.iter().any(|write| {
-            write.new.as_ref().is_some_and(|new| write.old.as_ref().is_none_or(|old| old[index] != new[index]))
-        })
-    };
-    let mut indexes: Vec<_> =
-        (0..table.columns.len()).filter(|&index| !table.columns[index].is_generated && is_changed(index)).collect();
+    let mut indexes: Vec<_> = (0..table.columns.len())
+        .filter(|&index| !table.columns[index].is_generated && is_column_changed(writes, index))
+        .collect();
     if indexes.is_empty() && action != Action::Delete {
         indexes.extend(find_assignable_column(table));
     }
@@ -107,7 +131,6 @@ async fn run_statement(session: &Session, tables: &Tables, writes: &mut [RowWrit
             if names.is_empty() { String::new() } else { format!("({name_list})") }
         ),
     };
-    session.prefetch_blocks(oid, writes.iter().filter_map(get_live_block)).await?;
     session.execute_statements(&format!("SAVEPOINT write; {TID_PLAN}")).await?;
     let result = session.query_as_owner(table.owner, &statement, &values).await;
     match &result {
@@ -155,13 +178,15 @@ pub async fn execute_writes(
             results.extend(group.iter().map(|_| WriteResult::Unchanged));
             continue;
         }
-        let mut parts = Vec::from_iter(split_by_blocks(group, |write| get_live_block(write).unwrap_or(0)));
-        parts.reverse();
-        while let Some(part) = parts.pop() {
-            match run_statement(session, tables, part).await {
-                Err(SqlError::Violation(reason)) if part.len() == 1 => results.push(WriteResult::Violation(reason)),
-                Err(SqlError::Violation(_)) => parts.extend(part.chunks_mut(part.len().div_ceil(2)).rev()),
-                result => results.extend(result?),
+        for part in split_by_blocks(group, get_original_block) {
+            prefetch_writes(session, tables, part).await?;
+            let mut parts = vec![part];
+            while let Some(part) = parts.pop() {
+                match run_statement(session, tables, part).await {
+                    Err(SqlError::Violation(reason)) if part.len() == 1 => results.push(WriteResult::Violation(reason)),
+                    Err(SqlError::Violation(_)) => parts.extend(part.chunks_mut(part.len().div_ceil(2)).rev()),
+                    result => results.extend(result?),
+                }
             }
         }
     }

@@ -43,7 +43,7 @@ pub struct Table {
 
 #[derive(Clone, Debug, Default, PartialEq, Deserialize)]
 pub struct Column {
-    number: i16,
+    pub number: i16,
     pub name: String,
     pub quoted_name: String,
     /// The OID and the modifier.
@@ -81,6 +81,8 @@ pub struct KeyCheck {
 #[derive(Clone, Debug, PartialEq, Deserialize)]
 pub struct KeyLookup {
     pub table: String,
+    pub oid: Oid,
+    pub column_numbers: Vec<i16>,
     pub owner: Oid,
     /// Compares the row `t` with the key in `d.c0`, `d.c1` and so on.
     pub condition: String,

@@ -50,10 +50,12 @@ SELECT json_build_object(
       'name', conname, 'role', role, 'is_match_full', is_full, 'columns', array_agg(own.attname ORDER BY position),
       'parent', json_build_object(
         'table', CASE pc.relkind WHEN 'r' THEN 'ONLY ' ELSE '' END || parent::regclass::text, 'owner', pc.relowner::int8,
+        'oid', parent::int8, 'column_numbers', array_agg(parent_column ORDER BY position),
         'condition', string_agg(format('t.%I::%s OPERATOR(%s.%s) %s::%s',
           pa.attname, format_type(po.oprleft, -1), po.oprnamespace::regnamespace, po.oprname, input, format_type(po.oprright, -1)), ' AND ' ORDER BY position)),
       'child', json_build_object(
         'table', CASE cc.relkind WHEN 'r' THEN 'ONLY ' ELSE '' END || child::regclass::text, 'owner', cc.relowner::int8,
+        'oid', child::int8, 'column_numbers', array_agg(child_column ORDER BY position),
         'condition', string_agg(format('%s::%s OPERATOR(%s.%s) t.%I::%s',
           input, format_type(co.oprleft, -1), co.oprnamespace::regnamespace, co.oprname, ca.attname, format_type(co.oprright, -1)), ' AND ' ORDER BY position)))
     FROM keys JOIN pg_attribute own ON (own.attrelid, own.attnum) = (own_table, own_column)

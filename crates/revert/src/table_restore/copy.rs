@@ -44,10 +44,11 @@ pub async fn copy_range(
         format!("SELECT {columns} FROM ONLY {original_name} WHERE ctid >= '({start},0)' AND ctid < '({end},0)'");
     let column_list = if columns.is_empty() { String::new() } else { format!("({columns})") };
     source.execute_statements("SET enable_seqscan = off").await?;
-    let set_role = format!(
-        "SELECT set_config('{COPY_ROLE_SETTING}', relowner::text, false) FROM pg_class WHERE oid = $1::regclass"
-    );
-    target.client.query_typed(&set_role, &[(&target_name, Type::TEXT)]).await?;
+    let query_owner = "SELECT relowner FROM pg_class WHERE oid = $1::regclass";
+    let owner = target.client.query_typed_one(query_owner, &[(&target_name, Type::TEXT)]).await?.get(0);
+    target.execute_statements(&format!("SET {COPY_ROLE_SETTING} = {owner}")).await?;
+    let search_path = target.load_search_path(owner).await?;
+    target.client.query_typed("SELECT set_config('search_path', $1, false)", &[(&search_path, Type::TEXT)]).await?;
     let export = prepare_copy(source, &format!("COPY ({query}) TO STDOUT {options}")).await?;
     let import = prepare_copy(target, &format!("COPY {target_name} {column_list} FROM STDIN {options}")).await?;
     let mut rows = pin!(source.client.copy_out(&export).await?);

@@ -23,7 +23,7 @@ use branchline_compute_shared::{FileError, LocalFile, PageReader};
 use rustix::io::Errno;
 use rustix::process::{Pid, Signal, kill_process};
 
-pub use self::relation::ignore_advice_during;
+pub use self::relation::{ignore_advice_during, limit_readahead_to_adjacent_pages};
 use crate::errors::record_io_error;
 use crate::postgres::read_global;
 use crate::server::get_server;

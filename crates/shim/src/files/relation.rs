@@ -22,6 +22,12 @@ const SEGMENT_BYTES: u64 = BLOCKS_PER_SEGMENT_FILE as u64 * PAGE_BYTES;
 
 /// If a PostgreSQL error leaves it set, one hint is lost.
 static IGNORES_NEXT_ADVICE: AtomicBool = AtomicBool::new(false);
+static HAS_ANNOUNCED_PAGES: AtomicBool = AtomicBool::new(false);
+
+/// For a process that announces its reads of single pages. Readahead would mistake every tenth page of a table for a scan.
+pub fn limit_readahead_to_adjacent_pages() {
+    HAS_ANNOUNCED_PAGES.store(true, Relaxed);
+}
 
 /// `operation` calls `posix_fadvise` at most once.
 pub fn ignore_advice_during<T>(operation: impl FnOnce() -> T) -> T {
@@ -122,7 +128,7 @@ impl RelationFile {
         let blocks = first_block..first_block + pages.len() as u32;
         use_page_reader(|reader| {
             let first_key = self.get_key(first_block);
-            if reader.is_predicted(&first_key) {
+            if reader.is_predicted(&first_key) || pages.len() == 1 && HAS_ANNOUNCED_PAGES.load(Relaxed) {
                 self.readahead.end_run_at_gap(&blocks);
             }
             let next_blocks = self.readahead.advance_past(blocks, reader.get_prefetch_limit());

@@ -58,3 +58,17 @@ pub unsafe fn is_all_visible(table: *mut RelationData, block: u32) -> bool {
         status & sys::VISIBILITYMAP_ALL_VISIBLE != 0
     }
 }
+
+/// Returns the root's block and level, unless the index is empty.
+///
+/// # Safety
+/// `index` is an open B-tree, and the process holds no buffer lock.
+pub unsafe fn find_root(index: *mut RelationData) -> Option<(u32, u32)> {
+    // SAFETY: the function returns a locked buffer, or zero for an empty index.
+    unsafe {
+        let buffer = Some(sys::_bt_getroot(index, std::ptr::null_mut(), sys::BT_READ)).filter(|buffer| *buffer != 0)?;
+        let block = sys::BufferGetBlockNumber(buffer);
+        sys::UnlockReleaseBuffer(buffer);
+        Some((block, sys::_bt_getrootheight(index) as u32))
+    }
+}

@@ -7,7 +7,7 @@ use branchline_compute_shared::{Access, IndexScan, ScanPage};
 use branchline_redo::{BtreePage, BtreeTuple};
 use branchline_types::{Key, RelationFork};
 
-use super::buffers::{copy_page, is_all_visible, retain_buffer};
+use super::buffers::{copy_page, find_root, is_all_visible, retain_buffer};
 use super::descriptor::{ScanDescriptor, is_safe_comparison};
 use super::key_list::KeyList;
 use crate::backend::CurrentProcess;
@@ -156,15 +156,8 @@ impl IndexScan for ScanLookahead<'_> {
     }
 
     fn find_root(&mut self) -> Option<(u32, u32)> {
-        let index = self.scan.get_index();
-        // SAFETY: the function returns a locked buffer, or zero for an empty index.
-        unsafe {
-            let buffer =
-                Some(sys::_bt_getroot(index, std::ptr::null_mut(), sys::BT_READ)).filter(|buffer| *buffer != 0)?;
-            let block = sys::BufferGetBlockNumber(buffer);
-            sys::UnlockReleaseBuffer(buffer);
-            Some((block, sys::_bt_getrootheight(index) as u32))
-        }
+        // SAFETY: the scan keeps its index open.
+        unsafe { find_root(self.scan.get_index()) }
     }
 
     fn find_child(&mut self, key_index: usize, parent: u32, parent_level: u32) -> Option<u32> {

@@ -4,9 +4,10 @@
 
 #![allow(unsafe_code)]
 
-mod announced_blocks;
+mod announcements;
 mod buffers;
 mod descriptor;
+mod key_batch;
 mod key_list;
 mod lookahead;
 
@@ -16,7 +17,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use branchline_compute_shared::{Access, IndexPrefetcher, ScanPage};
 use branchline_types::Result;
 
-pub use self::announced_blocks::prefetch_announced_blocks;
+pub use self::announcements::prefetch_announced_pages;
 use self::descriptor::ScanDescriptor;
 use self::lookahead::{ScanFiles, ScanLookahead};
 use crate::files::{misses, use_page_reader};
