@@ -34,7 +34,7 @@ one, hence the separate wait for logins.
 A backend joins the first round that has not started, and the agent starts a round before it asks. Three details matter:
 
 - **Rounds overlap.** With one question in flight, a request waits 1.5 round trips on average. The agent instead asks at most every
-  150 µs, which bounds the primary's work at about 6,000 small messages a second for each replica.
+  150 µs, which bounds the primary's work at about 6,000 small messages a second for each replica. A [backlog](#the-first-profile) slows that to 2 ms.
 - **The startup process admits rounds itself,** before it reads a WAL page or sleeps. The walreceiver's report to the agent would
   add two wakeups. Each round has its own futex, so a backend wakes once.
 - **A ring of pending indexes starves.** The first design overwrote the oldest of 64 entries, so with a constant lag of 10 ms no round
@@ -75,6 +75,11 @@ The plan also restarted replicas after a crash of the primary. Replay misses onl
 The walreceiver's own feedback is useless here: a standby reserves all XIDs for the slots that it gets at its promotion, and the feedback
 includes that reservation. Its shortest interval is 1 s, too. The agent queries the backends' `xmin` every 100 ms instead.
 
+## Sizes
+
+`pg_relation_size` and its kin only `stat` files, and a replica has just the init fork of an unlogged relation. So they returned 0, and a database's size was too small.
+An exact answer would need a call to the primary. They now fail instead: for a relation by its persistence, and for a database or tablespace if the call has looked up an init fork.
+
 ## Future pages
 
 A standby records an evicted page's position as the end of the record that it is replaying. If that record is a prune that still waits for a
@@ -103,9 +108,37 @@ TLS, 2,000 checked reads a second and 4 s each, alternately, on 16 cores of a ma
 |1,000|0.7, 0.6, 0.8|1.9, 2.6, 3.4|3.5, 2.5, 3.6|6.2, 7.6, 9.7|
 |6,000|1.4, 1.2, 1.4|10.1, 1.9, 10.7|16, 15, 14|46, 51, 140|
 
-A request needs four wakeups for its index, and the WAL five before it is replayed, so scheduling delays add up. That cause is not proven. The next
-steps are a higher priority for the walreceiver and the startup process, and a feed that writes the WAL files itself.
-[A release build on a quiet machine](replica-routing.md#a-release-build-on-a-quiet-machine) also misses the target.
+[A release build on a quiet machine](replica-routing.md#a-release-build-on-a-quiet-machine) also missed the target, by 2 ms.
+
+### The first profile
+
+`perf` and each thread's `schedstat` covered one replica's core, which also ran its agent. The machine was virtual and shared, so only the shares of that core are reliable.
+
+**The comparison was unfair.** A stock standby with 24 busy readers gave them 89-92% of its core, and replay 4-5%. After 4 s its reads were 3.3 s old, so it had skipped
+four fifths of the work. The benchmark now prints that age, and also measures standbys whose replay has a priority that keeps up. `nice` alone changed nothing there,
+because each process has its own session and scheduler group. The benchmark had also timed our replicas while they allocated and filled their caches.
+
+**The limit.** Replay takes 15-25 µs for each order, mostly in cache misses on the buffer table and the pages. At 12,000 TPS that is a quarter of a core, and moving and
+decoding the WAL takes about a tenth more. A fresh replica with one core can therefore reach about 0.7 of a stale standby's reads, and 0.9 needs four cores or more.
+A wakeup cost about 35 µs here. A request needs seven in sequence (sender, primary, receiver, feed, walreceiver, replay, backend), and two more follow for the walreceiver's reply.
+So a read costs at least 0.25 ms more, plus the replay of the WAL that arrives with its index.
+
+|Cause|Evidence|Change|
+|---|---|---|
+|Each request with TLS waited for two read indexes in sequence|OpenSSL receives a record's header, and then its body. Five context switches for each read|`FIONREAD` before joining a round counts the bytes that the round also admits|
+|Each commit and each round ran the whole chain|1,100-1,500 batches a second; the threads and the walreceiver took 37% of a saturated core, and readers 27%|WAL goes with an answer or every 2 ms. A round waits up to 2 ms for requests that have their index but lack replay or a CPU. About 500 batches a second remain|
+|The walreceiver replied three times for each batch|PostgreSQL's source|`wal_receiver_status_interval = 0` leaves one reply|
+|The feed fetched pages that replay had just created|It was blocked on page servers in 7-16% of the samples, and in none after the change|It remembers those pages|
+|A replica never asked for huge pages|No such line in its log; page faults in replay and in each login|It asks as a primary does|
+|Busy readers lowered replay's priority with their own|Nice 8 for the startup process|Replay keeps the postmaster's value|
+
+The changes were timed together, because one build took longer than the machine stayed steady. [The result](../docs/performance.md#read-replicas) therefore has no gain for each.
+
+`check_pipelined_reads` guards the first change. With `FIONREAD` after the wait instead of before it, it found a stale read within 30 commits, in both of two runs.
+`TCP_INFO`'s count of received bytes would need no bookkeeping, but a kernel that reports a constant there would make reads stale.
+
+Two guesses were wrong. The timeline switch of a swap resends a segment's first part, but segments have 1 MB, and the switch took 2-6 ms. And ending a round's delay only when
+the backlog is empty would leave a replica with several cores idle for each round trip, hence the limit of 2 ms. That one was calculated, not run.
 
 ## Wrong guesses
 
@@ -120,4 +153,7 @@ steps are a higher priority for the walreceiver and the startup process, and a f
 - A report that keeps a pin on a page that the primary prunes is cancelled, as on a stock standby.
 - Sequences could be read if the read index carried their positions. `pg_dump` gets the logged position, which a crash would also leave.
 - A replica with an archiver reserves no timeline, so its promotion is an ordinary start. A replica's host keeps no local versions for restores.
+- The walreceiver and its reply take about a tenth of a core, and two of a request's seven wakeups would go if the startup process read the pushed WAL from shared memory.
+- The walreceiver creates two files for each 1 MB segment, in the path of waiting requests.
+- The feed checks each record's CRC, as replay does again, and hashes each block reference.
 - The gains of pushed WAL, overlapping rounds and admission by the startup process are calculated, not measured one by one.

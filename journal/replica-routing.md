@@ -86,6 +86,9 @@ processes, at nice 5 to 14, waited 70 to 100 times as long as they ran. So satur
 |`--seed 2`, with the faults above|1 of 2|2 of 3, on open transactions and slow catalogs|
 |`--seed 1 --faults swap-server,pause-all-replay`|3 of 5, all in `GetStandbyStatus` and of a server that had never been a replica|0 of 2|
 
+`no_replica_read_is_stale` later passed seven times in a row on a machine with a load average of 60-120: once on 16 shared cores, and three times each on four (79-115 s) and on two (172-194 s).
+On two cores the last swap timed out once in each run, and its second attempt succeeded in 25-30 s. The check repeats attempts for 300 s. No run had the stall.
+
 ## A release build on a quiet machine
 
 The first runs used a test build at a load average of 200-400, where four replicas served 0.42 and 0.19 of stock's reads. The build and the load do not explain that gap:
@@ -104,11 +107,10 @@ cf68c812 misses every target but the creation's on 32 quiet cores. These are thr
 |The same through the loss of a replica's agent|39%, 34%, 34%|90%; missed|
 
 No client saw an error through either event. The loss's control was already 58%, 71% and 40%, so reads at 60% load were unsteady without a fault, and that row does not isolate the loss.
-That control follows the peak of writes. Nothing was profiled, and each measurement lasted only 5 s.
+That control follows the peak of writes. Each measurement lasted only 5 s. [The profile](read-replicas.md#the-first-profile) came later. The lost replica's successor could also start on another replica's core, so the benchmark now has a spare host.
 
 ## Next steps
 
-- Profile a replica's core beside 12,000 write TPS, and find why the control before a loss is low.
 - Run the checker with `--replicas 2 --namespaces` and every fault. That has not been done.
 - Keep a refusing backend, so that lag costs no login. Only then can the 1 s before a refusal shrink, because early refusals overload the other replicas.
   Open a session's next backend before a voluntary move, as a swap does.
