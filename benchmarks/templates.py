@@ -1,6 +1,7 @@
 """Measure masking beside stock PostgreSQL, and test branches of a template. templates.sh starts the servers."""
 
 import argparse
+import contextlib
 import json
 import os
 import subprocess
@@ -81,6 +82,25 @@ def write_rules() -> str:
     edited_lines = [line.replace('"keep"', RULES.get(line.split(" ")[0], '"keep"')) for line in lines]
     Path("rules.toml").write_text("\n".join(edited_lines))
     return "--rules=rules.toml"
+
+
+def pin_process_tree(pid: int, cores: set[int]) -> None:
+    """Processes that it starts later inherit the cores."""
+    for task in Path(f"/proc/{pid}/task").glob("*"):
+        with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+            os.sched_setaffinity(int(task.name), cores)
+            for child_pid in (task / "children").read_text().split():
+                pin_process_tree(int(child_pid), cores)
+
+
+def assign_cores(production_cores: set[int], masking_cores: set[int], other_cores: set[int]) -> None:
+    """Give production's host, the other compute hosts with the stock server, and all else their own cores."""
+    production_node = json.loads(run_branchline("--json", "branch", "show", "shop"))["compute"]["node"]
+    for node in json.loads(run_branchline("--json", "cluster", "status"))["nodes"]:
+        agent_cores = production_cores if node["name"] == production_node else masking_cores
+        pin_process_tree(node["pid"], agent_cores if node["role"] == "compute-agent" else other_cores)
+    pin_process_tree(int(Path("data/postmaster.pid").read_text().split()[0]), masking_cores)
+    os.sched_setaffinity(0, other_cores)
 
 
 def refresh_template() -> None:
@@ -169,11 +189,18 @@ def run_benchmark() -> None:
     uri = run_branchline("uri", "shop")
     for server_uri in (uri, options.stock_uri):
         load_tables(server_uri, options.row_count)
+    cores = sorted(os.sched_getaffinity(0))
+    host_core_count = len(cores) // 4
+    assign_cores(
+        set(cores[:host_core_count]), set(cores[-host_core_count:]), set(cores[host_core_count:-host_core_count])
+    )
     run_branchline("template", "create", "shop/masked", write_rules(), f"--jobs={JOB_COUNT}")
     measure_masking(options.stock_uri, options.round_count)
     measure_production(uri, options.row_count, options.round_count)
+    assign_cores(set(cores), set(cores), set(cores))
     add_sparse_table(uri, options.sparse_gigabytes)
-    run_branchline("template", "refresh", "shop/masked", write_rules())
+    # The scan of kept tables would read all of the sparse table's empty pages.
+    run_branchline("template", "refresh", "shop/masked", write_rules(), "--keep-deleted-rows")
     measure_test_branches(options.branch_count, options.concurrency)
 
 

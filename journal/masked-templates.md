@@ -24,8 +24,12 @@ every later LSN, also for a client that knows the old file number.
 The copy that is being masked, and each frozen version, are branches without a name record. Every command and gateway finds
 branches by name, so they need no check, and a new command is closed by default. Only the resolution of a fork's source knows
 templates. Descendants inherit the masking LSN in their record, and three boundaries read it: `add_fork` in the controller,
-page and start-state reads in the page server, and the lineage of the agent's WAL service. A server has no credential for the
-log servers, so that service is its only way to WAL.
+page and start-state reads in the page server, and `Lineage` in the log's client, through which the WAL service, `diff` and
+`revert` read ancestors' logs.
+
+A floor inside the log servers was rejected. A descendant's own log starts above the masking LSN anyway. The raw WAL is in
+production's log, which must keep serving production's readers, and its archive is read without any log server. So only the
+reader knows on whose behalf it reads. Log servers refuse a branch's credential altogether.
 
 ## How to rewrite a table
 
@@ -49,6 +53,17 @@ one radix, where text needs one for each character. The cost of never colliding 
 - An integer stays within its number of digits and its smallest type. A permutation of all of `int4` would break a join with
   `int8`, and would leave the column's sequence no unused range.
 
+The first version kept equal *texts* equal, which is not the column's equality. Checking foreign keys hid that only for declared joins.
+
+|Case|Effect|Now|
+|---|---|---|
+|Nondeterministic collation|0 of 2 rows joined|Refused. ICU's equivalences are an open set|
+|`numeric(6,-2)`|The column rounded the hash|Refused. Keeping trailing zeros would shrink every integer's range|
+|`citext` with `İ` or the Kelvin sign|Two letters share a lowercase form, which no permutation can follow|The statement checks `lower(hash(v)) = hash(lower(v))` for each value, in the database's own locale|
+|`timestamp(0)`, or `date` joined to `timestamp`|Rounded, or a different permutation; found by reading|Exact: one permutation keeps midnights and the digits of a fraction|
+
+Hashing `lower(v)` for the irregular `citext` values would avoid the refusal, but would silently break their joins to `text`.
+
 ## Failures
 
 Hashing twice would break joins silently, and a marker inside the data cannot cover the time after its own removal. So the
@@ -57,9 +72,20 @@ the controller masks a new copy. A controller's failover therefore costs the who
 
 ## Deleted rows of kept tables
 
-Pruning leaves old tuples in a page's free space, so nearly every table with updates would need a rewrite, and none would
-stay shared. `keep` therefore covers a column's past values too. Statistics are collected again for all tables, because a
-token's login can read those. `--rewrite-all-tables` is for users whose superusers are untrusted; the marker test runs both modes.
+A table whose columns are all kept used to share production's pages unseen. Its dead rows and free space then gave a branch's
+superuser erased customers, and the values of a column whose creation was rolled back.
+
+|Option|Verdict|
+|---|---|
+|Rewrite every table|Safe, but nothing stays shared|
+|Trust the statistics' counters|They restart at a crash, and miss what a vacuum leaves in free space|
+|Vacuum, and zero the free space of each page|Shares the most, but needs a new WAL-logged page change in the shim. Not built|
+|Scan each table, and share it only if every byte belongs to a visible row|Chosen. Any other table gets `VACUUM FULL`|
+
+The scan compares the visible rows of a range with its line pointers, and requires zeros elsewhere, padding included. A clean
+heap proves nothing about its indexes: after `DELETE` and `VACUUM` the heap is empty, and the index has every key. So all indexes
+are rebuilt. The price is a read of every kept table, and a copy of each one that has had updates. `--keep-deleted-rows` is for
+users who trust their superusers; the marker test runs both modes.
 
 ## What the marker test showed
 
@@ -70,14 +96,22 @@ token's login can read those. `--rewrite-all-tables` is for users whose superuse
 
 ## Speed
 
-Nothing is tuned yet, and docs/performance.md has only a debug build's figures. Of a job's 5.5 s for 600,000 rows, the checks
-and preparation took 0.7 s, the tables 2.7 s (stock: 2.4 s), and the catalogs 2.1 s. So at that size the gap is mostly a fixed cost.
+A template's branch started far more slowly than an ordinary one. The masking gives every catalog a new file number, and a start
+prefetched only the numbers that `initdb` assigns, so its first sessions read the catalogs one miss at a time. The template's record now has the
+new range. Catalogs that never had a row are not rewritten. Neither change was measured by itself in a release build.
+
+A refresh of 2 million rows on 4 cores took 0.5 s for the checks, 7-8.5 s for the tables, 0.1 s for the kept ones and 1.0-1.5 s for the catalogs. Stock's whole
+rewrite took 4.5-5 s. In a profile, the masking's cores were idle for 30% of the time, and no function had over 5%, the hash included. The copy has a
+test branch's cache of 256 MB, half the size of those tables, so we suspect that index builds and `ANALYZE` fetch the new pages back. That is not confirmed.
+
+We expected separate cores to give production its 95%. It kept 50-71%, and 77-82% with files in memory. So the disk explains a part, and the rest is in
+the 8 cores that the log servers, page servers, object store, gateway, link emulator and clients share. Whether separate machines remove that is open.
 
 ## Next steps
 
-- Measure a release build with gigabytes of masked rows, and profile a template branch's start.
-- Pace the masking. Only the backpressure of test branches limits its WAL, and production kept as little as 58% on shared cores and disk.
-- Rewrite only the catalogs that have ever had a row, in several sessions.
+- Give the copy a cache that holds a table, and keep sessions open between steps.
+- Pace the masking by the commit latency of the log servers that it shares with production.
+- Vacuum a kept table before its scan, and read the result from the page servers, whose redo has zeroed the freed space. Nearly every table could then stay shared.
 - Resume a masking after a controller's failover, by storing that its first call was sent.
 - `hash` for arrays and for paths in `jsonb`, and inside expressions.
 - Publish a hot set of the masked files. A template's branches start cold, because production's hot set names dropped files.

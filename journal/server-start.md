@@ -162,5 +162,9 @@ epoch, state and files 25, PostgreSQL 75, the session phase 105, the assignment 
 3. A command uses 39 ms of CPU. The kernel's clearing of pages and its interrupts between cores lead its profile, so try a single-threaded runtime.
 4. The pool of postmasters above.
 
+A later profile of 351 ms, with `log_duration` on, found no single cause. The session phase is three rounds of new backends, and its longest statements take 27-35 ms
+side by side, in cold backends. Four fifths of PostgreSQL's CPU time was in the kernel: page faults, `fork`, and ext4's search for a free inode for each catalog's placeholder.
+So step 1 would gain little while the roles' transaction remains. `branch` and `uri` now run on one worker thread (step 3), which was not measured by itself. Steps 2 and 4 remain.
+
 With 5,000 idle branches of an administrator, on 3 shared cores, medians were 84 ms for `branch create`, 501 ms to the first row, 194 ms for `branch reset`, 1,282 ms for
 `branch diff` and 253 ms for `usage`. Just before, without them and under more load, they were 107, 868, 267, 2,121 and 114 ms. So only `usage` grew visibly.

@@ -55,6 +55,10 @@ fn main() -> ExitCode {
     if matches!(&arguments.command, Command::Serve(command) if matches!(**command, ServeCommand::LogServer(_))) {
         branchline_log::configure_runtime(&mut builder);
     }
+    // A test run waits for these, and each thread's heap begins with the clearing of a huge page.
+    if matches!(&arguments.command, Command::Branch(_) | Command::Uri(_)) {
+        builder.worker_threads(1);
+    }
     // Idle threads take tasks in turn, so a few tasks a second keep dozens alive for the default 10 s, each with its own heap.
     builder.thread_keep_alive(Duration::from_millis(500));
     let runtime = builder.enable_all().build().expect("the runtime starts");

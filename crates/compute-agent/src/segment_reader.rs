@@ -4,9 +4,9 @@ use std::collections::VecDeque;
 use std::ops::Range;
 use std::time::Duration;
 
-use branchline_log::{LogClient, Subscription, WalBatch};
+use branchline_log::{Lineage, LogClient, Subscription, WalBatch};
 use branchline_metadata::Metadata;
-use branchline_metadata::records::{ArchiveRecord, BranchRecord, LogRecord};
+use branchline_metadata::records::{ArchiveRecord, LogRecord};
 use branchline_postgres_format::WalIdentity;
 use branchline_types::{BranchId, Error, ErrorKind, Lsn, PAGE_SIZE, Result};
 use parking_lot::Mutex;
@@ -34,7 +34,7 @@ pub struct SegmentReader {
     metadata: Metadata,
     branch: BranchId,
     identity: WalIdentity,
-    lineage: OnceCell<Vec<(BranchId, Range<Lsn>)>>,
+    lineage: OnceCell<Lineage>,
     idle_streams: Mutex<VecDeque<Stream>>,
 }
 
@@ -46,15 +46,11 @@ impl SegmentReader {
     /// Returns the logs that make up the branch's WAL, oldest first, each with the range that it contributes. The WAL of
     /// a template's descendant starts at the masking LSN.
     pub async fn get_lineage(&self) -> Result<&[(BranchId, Range<Lsn>)]> {
-        let load_lineage = || async {
-            let record = self.metadata.get_required::<BranchRecord>(&self.branch).await?;
-            let ends = record.ancestry.iter().rev().map(|fork| (fork.branch, fork.position.lsn));
-            let ends = ends.filter(|(_, end_lsn)| *end_lsn > record.get_min_lsn());
-            let mut start_lsn = record.get_min_lsn();
-            let add_start = |(branch, end_lsn)| (branch, std::mem::replace(&mut start_lsn, end_lsn)..end_lsn);
-            Ok::<_, Error>(ends.chain([(self.branch, Lsn::MAX)]).map(add_start).collect())
-        };
-        Ok(self.lineage.get_or_try_init(load_lineage).await?)
+        Ok(self.open_lineage().await?.get_logs())
+    }
+
+    async fn open_lineage(&self) -> Result<&Lineage> {
+        self.lineage.get_or_try_init(|| self.log.open_lineage(self.branch)).await
     }
 
     /// Reads `range`, which starts a segment. Returns `None` if the logs no longer hold any of it.
@@ -134,10 +130,11 @@ impl SegmentReader {
             }
         }
         let mut lsn = range.start.max(self.metadata.get_required::<LogRecord>(&branch).await?.start.lsn);
+        let lineage = self.open_lineage().await?;
         while lsn < range.end {
-            match self.log.resolve_lsn(branch, lsn).await {
+            match lineage.resolve_lsn(branch, lsn).await {
                 Ok(boundary) => {
-                    let subscription = self.log.subscribe_wal(branch, boundary.lsn);
+                    let subscription = lineage.subscribe_wal(branch, boundary.lsn)?;
                     let last_batch = WalBatch { start_lsn: boundary.lsn, bytes: Default::default() };
                     return Ok(Some(Stream { branch, subscription, last_batch }));
                 }

@@ -175,8 +175,11 @@ impl ServerFactory {
             true => WarmingLimits::for_local_copy(shared.get_statistics().capacity_pages),
             false => WarmingLimits::choose(&spec.compute, is_standby, self.start_queue.get_burst_detector()),
         };
-        let limits =
+        let mut limits =
             if branchline_jobs::is_snapshot_name(&branch_record.name) { limits.omit_hot_set() } else { limits };
+        if let Some(origin) = branch_record.get_masked_origin() {
+            limits.catalog_file_numbers = origin.catalog_file_numbers.clone();
+        }
         let warmer = Warmer::start(&self.warming, branch, read_lsn, &state, shared.clone(), limits);
         let local_service = local_service.map(|service| service.serve_until(warmer.wait_until_complete()));
         let shared_guard = SharedServerGuard::start(

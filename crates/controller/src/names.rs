@@ -117,6 +117,9 @@ pub async fn find_live_successor(
     if previous.deleted_at.is_none() {
         return Ok(previous);
     }
+    if previous.is_internal() {
+        return Err(Error::not_found(format!("that version of template {} was deleted", previous.get_display_name())));
+    }
     let current = find_branch(controller, database, &previous.name).await?;
     let is_successor = current.get_original_id() == previous.get_original_id();
     is_successor.then_some(current).ok_or_else(|| Error::not_found(format!("branch {} was deleted", previous.name)))

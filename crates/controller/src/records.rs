@@ -103,5 +103,6 @@ pub struct TemplateDefinition {
     pub key_seed: Secret,
     pub refresh_interval_seconds: Option<u64>,
     pub job_count: usize,
-    pub rewrites_all_tables: bool,
+    #[serde(default)]
+    pub keeps_deleted_rows: bool,
 }

@@ -98,6 +98,12 @@ pub async fn resolve_parent(
     let build_refusal = |reason| Error::refused(format!("branch {}/{} {reason}", database.name, branch.name));
     let parent = match (&branch.masking, branch.parent) {
         (Some(Masking::Child(origin)), _) => find_current_version(controller, database, &origin.template).await,
+        (Some(Masking::Frozen(origin)), _) => {
+            return Err(Error::refused(format!(
+                "template {}/{} has no parent; name a branch to compare it with",
+                database.name, origin.template
+            )));
+        }
         (_, Some(id)) => names::find_live_successor(controller, database, id).await,
         (_, None) => return Err(build_refusal("has no parent")),
     };

@@ -30,7 +30,7 @@ pub fn get_oldest_branch_time(database: &DatabaseRecord, branch: &BranchRecord, 
 
 pub fn check_min_lsn(source: &BranchRecord, lsn: Lsn) -> Result<()> {
     match source.get_masked_origin() {
-        Some(MaskedOrigin { template, position }) if lsn < position.lsn => Err(Error::refused(format!(
+        Some(MaskedOrigin { template, position, .. }) if lsn < position.lsn => Err(Error::refused(format!(
             "LSN {lsn} precedes the masking of template {template}; the history of {} begins at LSN {} ({})",
             source.get_display_name(),
             position.lsn,

@@ -3,6 +3,7 @@
 //! A reset rewinds no log. One transaction deletes the branch and gives its name to a new fork, so the name always means
 //! exactly one whole branch. See journal/branch-reset.md.
 
+use std::collections::HashSet;
 use std::time::Duration;
 
 use branchline_gateway::WRITES_ENDPOINT;
@@ -46,6 +47,30 @@ async fn check_test_branch(controller: &Controller, database: &DatabaseRecord, b
     )))
 }
 
+/// Refuses a `source` that descends from `replaced`, because each of the two would then reset from the other.
+async fn check_not_descendant(
+    controller: &Controller,
+    database: &DatabaseRecord,
+    source: &BranchRecord,
+    replaced: &BranchRecord,
+) -> Result<()> {
+    let (mut parent, mut visited_ids) = (source.parent, HashSet::from([source.id]));
+    while let Some(id) = parent.filter(|id| source.id != replaced.id && visited_ids.insert(*id)) {
+        let ancestor = match names::find_live_successor(controller, database, id).await {
+            Err(error) if error.kind == ErrorKind::NotFound => break,
+            result => result?,
+        };
+        if ancestor.id == replaced.id {
+            return Err(Error::refused(format!(
+                "branch {}/{} cannot be replaced from its descendant {}; delete it, and create it again",
+                database.name, replaced.name, source.name
+            )));
+        }
+        parent = ancestor.parent;
+    }
+    Ok(())
+}
+
 /// Returns the transaction that gives the name of `previous` to a new branch, and the record that the caller must add.
 async fn build_replacement(
     controller: &Controller,
@@ -58,6 +83,9 @@ async fn build_replacement(
     check_test_branch(controller, database, previous).await?;
     branches::validate_creation(options, owner.is_some())?;
     let (deletion, source) = tokio::try_join!(branches::build_tombstone(controller, database, previous), source)?;
+    if options.replace {
+        check_not_descendant(controller, database, &source.branch, previous).await?;
+    }
     let id = BranchId::new(database.id, rand::random());
     let name = BranchNameRecord { name: previous.name.clone(), id, has_owner: owner.is_some() };
     let (transaction, mut branch) =

@@ -9,11 +9,40 @@ use std::sync::OnceLock;
 use crate::Key;
 use crate::feistel::{Digit, permute_digits};
 
-/// The characters of a range have the same length in UTF-8. Each range has two alphabets: the lowercase letters that have
-/// an uppercase form, and the characters without a case.
-const RANGES: [RangeInclusive<char>; 5] =
-    ['0'..='9', 'a'..='z', '\u{80}'..='\u{7ff}', '\u{800}'..='\u{ffff}', '\u{10000}'..=char::MAX];
-static ALPHABETS: [OnceLock<Vec<char>>; 2 * RANGES.len()] = [const { OnceLock::new() }; _];
+/// The characters of a range have the same length in UTF-8. Greek and U+1E00 to U+1FFF are ranges of their own, so that
+/// common letters map neither to sigma, whose lowercase form depends on its position, nor to letters that a locale may lack.
+const RANGES: [RangeInclusive<char>; 9] = [
+    '0'..='9',
+    'a'..='z',
+    '\u{80}'..='\u{36f}',
+    '\u{370}'..='\u{3ff}',
+    '\u{400}'..='\u{7ff}',
+    '\u{800}'..='\u{1dff}',
+    '\u{1e00}'..='\u{1fff}',
+    '\u{2000}'..='\u{ffff}',
+    '\u{10000}'..=char::MAX,
+];
+const CASE_CLASS_COUNT: usize = 3;
+/// Each range has one alphabet for each `CaseClass`. It omits the uppercase letters of the class `Paired`.
+static ALPHABETS: [OnceLock<Vec<char>>; CASE_CLASS_COUNT * RANGES.len()] = [const { OnceLock::new() }; _];
+
+enum CaseClass {
+    /// See `find_case_pair`.
+    Paired,
+    /// Any other character that is its own lowercase form.
+    Invariant,
+    /// The rest, such as the Kelvin sign.
+    Irregular,
+}
+
+/// Returns the character that represents `character` in its alphabet, and its class.
+fn fold_character(character: char) -> (char, CaseClass) {
+    match find_case_pair(character) {
+        Some((lower, _)) => (lower, CaseClass::Paired),
+        None if character.to_lowercase().eq([character]) => (character, CaseClass::Invariant),
+        None => (character, CaseClass::Irregular),
+    }
+}
 
 /// Returns the lowercase and the uppercase form, if each converts to the other and they have the same length.
 fn find_case_pair(character: char) -> Option<(char, char)> {
@@ -34,15 +63,16 @@ struct Symbol {
 }
 
 fn get_alphabet(index: usize) -> &'static [char] {
-    let has_case = index % 2 == 1;
-    let is_member = |character: &char| find_case_pair(*character).map(|pair| pair.0) == has_case.then_some(*character);
-    ALPHABETS[index].get_or_init(|| RANGES[index / 2].clone().filter(is_member).collect())
+    let is_member = |character: &char| {
+        let (folded, class) = fold_character(*character);
+        folded == *character && class as usize == index % CASE_CLASS_COUNT
+    };
+    ALPHABETS[index].get_or_init(|| RANGES[index / CASE_CLASS_COUNT].clone().filter(is_member).collect())
 }
 
 fn classify_character(character: char) -> Option<(Symbol, Digit)> {
-    let pair = find_case_pair(character);
-    let folded = pair.map_or(character, |pair| pair.0);
-    let alphabet_index = 2 * RANGES.iter().position(|range| range.contains(&folded))? + usize::from(pair.is_some());
+    let (folded, class) = fold_character(character);
+    let alphabet_index = CASE_CLASS_COUNT * RANGES.iter().position(|range| range.contains(&folded))? + class as usize;
     let alphabet = get_alphabet(alphabet_index);
     let value = alphabet.binary_search(&folded).expect("a range's alphabets have all of its folded characters");
     let digit = Digit { value: value as u32, radix: alphabet.len() as u32 };

@@ -8,15 +8,18 @@ mod feistel;
 mod numbers;
 #[cfg(test)]
 mod tests;
+mod times;
 
 use std::net::IpAddr;
 
-use self::feistel::{Digit, permute_digits, permute_index};
+use self::feistel::{Digit, permute_digits};
 
 pub type Key = [u8; 32];
 
 /// The name under which the shim exports `(key_hex text, format int4, value text) RETURNS text`.
 pub const SQL_FUNCTION_SYMBOL: &str = "branchline_hash_value";
+/// That function's error if [`hash_value`] returns `None`.
+pub const UNSUPPORTED_VALUE_MESSAGE: &str = "the value has no hash in this format";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Format {
@@ -30,13 +33,16 @@ pub enum Format {
     Hex,
     /// `ADDRESS/PREFIX_LENGTH`.
     Address,
-    /// `INDEX COUNT GROUP`. The result is another index below `COUNT`, and each `GROUP` has its own permutation.
-    Index,
+    /// `MICROSECONDS DAY_COUNT YEAR`. The result is another number of microseconds since the start of that year.
+    TimeOfYear,
+    /// No value has it. It lets an SQL expression refuse a value.
+    Unsupported,
 }
 
 impl Format {
     pub fn from_code(code: usize) -> Option<Self> {
-        let formats = [Self::Text, Self::AsciiText, Self::Number, Self::Uuid, Self::Hex, Self::Address, Self::Index];
+        let formats =
+            [Self::Text, Self::AsciiText, Self::Number, Self::Uuid, Self::Hex, Self::Address, Self::TimeOfYear];
         formats.into_iter().find(|format| *format as usize == code)
     }
 }
@@ -55,11 +61,8 @@ pub fn hash_value(key: &Key, format: Format, value: &str) -> Option<String> {
         Format::Uuid => permute_hex(key, value, &[8, 13, 14, 18, 19, 23]),
         Format::Hex => permute_hex(key, value, &[]),
         Format::Address => permute_address(key, value),
-        Format::Index => {
-            let (index, tweak) = value.split_once(' ')?;
-            let (index, count) = (index.parse::<u64>().ok()?, tweak.split(' ').next()?.parse::<u64>().ok()?);
-            (index < count).then(|| permute_index(key, tweak.as_bytes(), index.into(), count.into()).to_string())
-        }
+        Format::TimeOfYear => times::permute_time_of_year(key, value),
+        Format::Unsupported => None,
     }
 }
 

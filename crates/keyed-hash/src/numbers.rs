@@ -34,7 +34,7 @@ fn permute_integer(key: &Key, value: u128) -> u128 {
 }
 
 /// The digit at `nonzero_index` is not zero, in `text` and in the result.
-fn permute_decimal_digits(key: &Key, tweak: &[u8], text: &str, nonzero_index: usize) -> Option<String> {
+pub fn permute_decimal_digits(key: &Key, tweak: &[u8], text: &str, nonzero_index: usize) -> Option<String> {
     let get_minimum = |index| u32::from(index == nonzero_index);
     let parse_digit = |(index, character): (usize, char)| {
         Some(Digit { value: character.to_digit(10)?.checked_sub(get_minimum(index))?, radix: 10 - get_minimum(index) })

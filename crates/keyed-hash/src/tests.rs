@@ -25,8 +25,22 @@ fn small_domains_are_permuted() {
     assert_permutation(Format::Number, (0..10_000).map(|value| (f64::from(value) / 100.0).to_string()));
     assert_permutation(Format::Hex, (0..=u16::MAX).map(|value| format!("{value:04x}")));
     assert_permutation(Format::Text, ('A'..='Z').flat_map(|letter| (0..100).map(move |n| format!("{letter}-{n:02}"))));
-    let days: HashSet<_> = (0..365).map(|day| hash_with_test_key(Format::Index, format!("{day} 365 1990"))).collect();
-    assert_eq!(days, (0..365).map(|day| day.to_string()).collect());
+}
+
+#[test]
+fn times_keep_their_precision_and_never_collide() {
+    const DAY_MICROSECONDS: u64 = 86_400_000_000;
+    let hash_times = |times: &HashSet<u64>, day_count: u64| -> HashSet<u64> {
+        let hash_time = |time| hash_with_test_key(Format::TimeOfYear, format!("{time} {day_count} 1990")).parse();
+        times.iter().map(|time| hash_time(time).unwrap()).collect()
+    };
+    for (day_count, step) in [(365, DAY_MICROSECONDS), (2, 1_000_000)] {
+        let times = (0..day_count * DAY_MICROSECONDS).step_by(step as usize).collect();
+        assert!(hash_times(&times, day_count) == times, "step={step} is not permuted");
+    }
+    let times = (5_000_000..6_000_000).step_by(1000).collect();
+    let results = hash_times(&times, 365);
+    assert!(results.len() == 1000 && results.is_disjoint(&times) && results.iter().all(|time| time % 1000 == 0));
 }
 
 #[test]
@@ -54,6 +68,10 @@ fn text_keeps_its_length_and_its_equalities() {
         let text: String = (0..random.random_range(0..30)).map(|_| letters.choose(&mut random).unwrap()).collect();
         let result = hash_with_test_key(Format::Text, &text);
         assert_eq!(hash_with_test_key(Format::Text, text.to_uppercase()).to_uppercase(), result.to_uppercase());
+        assert_eq!(
+            hash_with_test_key(Format::Text, text.to_lowercase()),
+            result.chars().flat_map(char::to_lowercase).collect::<String>()
+        );
         assert_eq!(hash_with_test_key(Format::Text, format!("{text}  ")), format!("{result}  "));
     }
     let all_characters: String = ('\u{1}'..=char::MAX).collect();

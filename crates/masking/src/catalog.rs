@@ -52,7 +52,9 @@ pub struct Column {
     pub type_name: String,
     /// Without domains and type modifiers.
     pub base_type_name: String,
-    pub is_string: bool,
+    pub is_citext: bool,
+    pub has_negative_scale: bool,
+    pub has_nondeterministic_collation: bool,
     pub is_generated: bool,
     /// Whether its type is or contains a composite type with a dropped attribute.
     pub has_dropped_attribute: bool,

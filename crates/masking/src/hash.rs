@@ -16,19 +16,18 @@ pub enum TypeFamily {
     Uuid,
     Bytes,
     Address,
-    Date,
-    Timestamp,
+    Time,
 }
 
 pub fn find_type_family(column: &Column) -> Option<TypeFamily> {
     Some(match &*column.base_type_name {
-        _ if column.is_string => TypeFamily::Text,
+        _ if column.is_citext => TypeFamily::Text,
+        "text" | "character varying" | "character" | "name" => TypeFamily::Text,
         "smallint" | "integer" | "bigint" | "numeric" => TypeFamily::Number,
         "uuid" => TypeFamily::Uuid,
         "bytea" => TypeFamily::Bytes,
         "inet" => TypeFamily::Address,
-        "date" => TypeFamily::Date,
-        "timestamp without time zone" | "timestamp with time zone" => TypeFamily::Timestamp,
+        "date" | "timestamp without time zone" | "timestamp with time zone" => TypeFamily::Time,
         _ => return None,
     })
 }
@@ -40,28 +39,50 @@ pub fn build_function_definition() -> String {
     )
 }
 
-/// Returns `None` if the column's type has no hash.
-pub fn build_hash_expression(column: &Column, is_utf8: bool) -> Option<String> {
-    let Column { quoted_name: value, base_type_name, .. } = column;
-    let call_hash = |format: Format, text: String| format!("{WORK_SCHEMA}.hash($1, {}, {text})", format as usize);
-    // A value keeps its calendar year, in UTC. `unit` is an interval of `unit_seconds`.
-    let hash_within_year = |unit: &str, unit_seconds: &str| {
-        let start = format!("date_trunc('year', {value}::timestamp)");
-        let [index, count] = [format!("{value}::timestamp"), format!("{start} + interval '1 year'")]
-            .map(|time| format!("(extract(epoch FROM {time} - {start}) / {unit_seconds})::int8"));
-        let index = call_hash(Format::Index, format!("concat_ws(' ', {index}, {count}, extract(year FROM {value}))"));
-        format!(
-            "CASE WHEN isfinite({value}) THEN ({start} + {index}::int8 * interval '{unit}')::{base_type_name} ELSE {value} END"
-        )
-    };
-    let hash_text = |format| format!("{}::{base_type_name}", call_hash(format, format!("{value}::text")));
-    Some(match find_type_family(column)? {
-        TypeFamily::Text => call_hash(if is_utf8 { Format::Text } else { Format::AsciiText }, format!("{value}::text")),
+/// The invariant: values that are equal under the column's own equality get equal hashes, which the column stores
+/// unrounded. The error is the reason why that cannot hold for `column`.
+pub fn build_hash_expression(column: &Column, is_utf8: bool) -> Result<String, String> {
+    let Column { quoted_name: value, base_type_name, type_name, .. } = column;
+    let family = find_type_family(column).ok_or_else(|| format!("has the type {type_name}, which has no hash"))?;
+    if column.has_nondeterministic_collation {
+        return Err("has a nondeterministic collation, under which equal texts would get different hashes".into());
+    }
+    if column.has_negative_scale {
+        return Err(format!("has the type {type_name}, whose negative scale would round its hashes"));
+    }
+    let call_hash = |format: Format, text: &str| format!("{WORK_SCHEMA}.hash($1, {}, {text})", format as usize);
+    let text = format!("{value}::text");
+    let text_format = if is_utf8 { Format::Text } else { Format::AsciiText };
+    let hash_text = |format| format!("{}::{base_type_name}", call_hash(format, &text));
+    Ok(match family {
+        // `citext` compares the results of `lower`, so the hash must commute with that. No permutation does for a letter
+        // such as U+0130, whose lowercase form is also that of another letter.
+        TypeFamily::Text if column.is_citext => {
+            let convert_to_lowercase = |text: &str| format!("lower({text} COLLATE \"default\")");
+            let (hash, lowercase_text) = (call_hash(text_format, &text), convert_to_lowercase(&text));
+            format!(
+                "CASE WHEN octet_length({text}) = length({text}) AND {text} = {lowercase_text} THEN {hash} \
+                WHEN {} = {} THEN {hash} ELSE {} END",
+                convert_to_lowercase(&hash),
+                call_hash(text_format, &lowercase_text),
+                call_hash(Format::Unsupported, &text),
+            )
+        }
+        TypeFamily::Text => call_hash(text_format, &text),
         TypeFamily::Number => hash_text(Format::Number),
         TypeFamily::Uuid => hash_text(Format::Uuid),
         TypeFamily::Address => hash_text(Format::Address),
-        TypeFamily::Bytes => format!("decode({}, 'hex')", call_hash(Format::Hex, format!("encode({value}, 'hex')"))),
-        TypeFamily::Date => hash_within_year("1 day", "86400"),
-        TypeFamily::Timestamp => hash_within_year("1 microsecond", "0.000001"),
+        TypeFamily::Bytes => format!("decode({}, 'hex')", call_hash(Format::Hex, &format!("encode({value}, 'hex')"))),
+        // A value keeps its calendar year, in UTC.
+        TypeFamily::Time => {
+            let time = format!("{value}::timestamp");
+            let start = format!("date_trunc('year', {time})");
+            let fields = format!(
+                "concat_ws(' ', (extract(epoch FROM {time} - {start}) * 1000000)::int8, \
+                extract(day FROM {start} + interval '1 year' - {start}), extract(year FROM {time}))"
+            );
+            let offset = format!("{}::int8 * interval '1 microsecond'", call_hash(Format::TimeOfYear, &fields));
+            format!("CASE WHEN isfinite({value}) THEN ({start} + {offset})::{base_type_name} ELSE {value} END")
+        }
     })
 }

@@ -6,8 +6,9 @@
 //! 1. `plan` matches the `rules` with the `catalog`, and refuses a column without a rule.
 //! 2. `residue` empties what is derived from rows, such as statistics and materialized views.
 //! 3. `rewrite` gives each affected table and its indexes new files.
-//! 4. `derived` checks foreign keys, advances sequences and fills the materialized views.
-//! 5. `residue` drops the files that no relation owns, and rewrites the catalogs.
+//! 4. `kept_tables` removes the deleted rows of the other tables.
+//! 5. `derived` checks foreign keys, advances sequences and fills the materialized views.
+//! 6. `residue` drops the files that no relation owns, and rewrites the catalogs.
 //!
 //! The job is not idempotent, because it would hash twice. After any failure, the controller discards the copy.
 //! journal/masked-templates.md has the alternatives.
@@ -15,12 +16,14 @@
 mod catalog;
 mod derived;
 mod hash;
+mod kept_tables;
 mod plan;
 mod residue;
 mod rewrite;
 mod rules;
 mod session;
 
+use std::ops::Range;
 use std::time::Instant;
 
 use branchline_jobs::JobContext;
@@ -44,17 +47,25 @@ pub struct MaskingTask {
     /// The key of `hash`, in hexadecimal. It reaches PostgreSQL only as a statement's parameter.
     pub key: Secret,
     pub job_count: usize,
-    pub rewrites_all_tables: bool,
+    pub keeps_deleted_rows: bool,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
 pub struct MaskingReport {
     pub masked_column_count: usize,
     pub rewritten_table_count: usize,
+    /// It omits the tables that only lost their deleted rows.
     pub rewritten_row_count: u64,
-    /// The tables that share their pages with the source.
+    /// The tables that share their rows' pages with the source.
     pub shared_table_count: usize,
     pub warnings: Vec<String>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct MaskingResult {
+    pub report: MaskingReport,
+    /// See `MaskedOrigin`.
+    pub catalog_file_numbers: Range<u32>,
 }
 
 /// Returns a rules file for the job's branch, which it only reads. It starts from `current_rules`, if there are any.
@@ -68,7 +79,7 @@ pub async fn run_rule_listing(context: &JobContext, current_rules: Option<String
 }
 
 /// Only the controller's first call for a copy has the `task`, so the job cannot start twice on the same data.
-pub async fn run_masking(context: &JobContext, task: Option<MaskingTask>) -> Result<MaskingReport> {
+pub async fn run_masking(context: &JobContext, task: Option<MaskingTask>) -> Result<MaskingResult> {
     let task = task.ok_or_else(|| Error::unavailable("the masking was interrupted"))?;
     let pool = &SessionPool::new(context, task.job_count);
     let start_time = Instant::now();
@@ -82,7 +93,7 @@ pub async fn run_masking(context: &JobContext, task: Option<MaskingTask>) -> Res
     let mut rules = Rules::parse(&task.rules)?;
     rules.normalize_table_names(pool).await?;
     let mut report = MaskingReport { warnings: rules.list_unused_rules(&databases), ..MaskingReport::default() };
-    let mut tables = plan::plan_tables(&databases, &rules, task.rewrites_all_tables)?;
+    let mut tables = plan::plan_tables(&databases, &rules)?;
     let foreign_keys = plan::list_affected_foreign_keys(&databases, &tables)?;
     try_join_all(databases.iter().map(|database| residue::prepare_database(pool, database, &rules))).await?;
     try_join_all(databases.iter().map(|database| rewrite::check_statements(pool, database, &tables))).await?;
@@ -99,7 +110,15 @@ pub async fn run_masking(context: &JobContext, task: Option<MaskingTask>) -> Res
         context.report_progress(format!("finished {finished_count} of {} tables", tables.len()));
     }
     report.masked_column_count = tables.iter().map(|plan| plan.iterate_masked_columns().count()).sum();
-    report.rewritten_table_count = tables.iter().filter(|plan| plan.is_rewritten()).count();
+
+    let mut is_vacuumed = vec![false; tables.len()];
+    if !task.keeps_deleted_rows {
+        begin_step("removing the deleted rows of kept tables");
+        residue::wait_for_old_snapshots(pool).await?;
+        is_vacuumed = try_join_all(tables.iter().map(|plan| kept_tables::remove_deleted_rows(pool, plan))).await?;
+    }
+    report.rewritten_table_count =
+        tables.iter().zip(is_vacuumed).filter(|(plan, is_vacuumed)| plan.is_rewritten() || *is_vacuumed).count();
     report.shared_table_count = tables.len() - report.rewritten_table_count;
 
     begin_step("checking foreign keys, and filling materialized views");
@@ -109,7 +128,7 @@ pub async fn run_masking(context: &JobContext, task: Option<MaskingTask>) -> Res
         report.warnings.extend(derived::fill_materialized_views(pool, database).await?);
     }
     begin_step("rewriting the catalogs");
-    residue::clean_databases(pool, &databases).await?;
+    let catalog_file_numbers = residue::clean_databases(pool, &databases).await?;
     begin_step("publishing");
-    Ok(report)
+    Ok(MaskingResult { report, catalog_file_numbers })
 }

@@ -1,6 +1,6 @@
 //! Matches the rules with the catalog, without I/O. It refuses whatever the job could not clean.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 
 use branchline_types::{Error, Result};
 
@@ -22,6 +22,12 @@ pub struct TablePlan<'a> {
 impl<'a> TablePlan<'a> {
     pub fn is_rewritten(&self) -> bool {
         !self.rewritten_members.is_empty()
+    }
+
+    /// Yields the members whose rows no rule changes.
+    pub fn iterate_kept_members(&self) -> impl Iterator<Item = &'a Member> {
+        let rewritten_oids: HashSet<_> = self.rewritten_members.iter().map(|member| member.oid).collect();
+        self.table.members.iter().filter(move |member| member.has_rows && !rewritten_oids.contains(&member.oid))
     }
 
     pub fn iterate_masked_columns(&self) -> impl Iterator<Item = (&'a Column, &'a Rule)> {
@@ -62,12 +68,7 @@ fn check_completeness(databases: &[Database], rules: &Rules) -> Result<()> {
     }
 }
 
-fn plan_table<'a>(
-    database: &'a Database,
-    table: &'a Table,
-    rules: &'a Rules,
-    rewrites_all: bool,
-) -> Result<TablePlan<'a>> {
+fn plan_table<'a>(database: &'a Database, table: &'a Table, rules: &'a Rules) -> Result<TablePlan<'a>> {
     let get_rule = |column: &Column| rules.find_rule(&database.name, (&table.name, &column.name));
     let rules: Vec<_> =
         table.columns.iter().map(|column| (column, get_rule(column).expect("the rules are complete"))).collect();
@@ -92,18 +93,13 @@ fn plan_table<'a>(
             Rule::Null => "NULL".into(),
             // The line break ends a trailing comment.
             Rule::Expression(text) => format!("({text}\n)"),
-            Rule::Hash => build_hash_expression(column, database.is_utf8).ok_or_else(|| {
-                build_refusal(&format!(
-                    "has the type {}, which has no hash; use null or an expression",
-                    column.type_name
-                ))
-            })?,
+            Rule::Hash => build_hash_expression(column, database.is_utf8).map_err(|reason| build_refusal(&format!("{reason}; use null or an expression")))?,
         });
     }
     // A dropped column has no rule, and its values are still in the rows.
-    let rewrites_all = rewrites_all || rules.iter().any(|(_, rule)| **rule != Rule::Keep);
+    let is_masked = rules.iter().any(|(_, rule)| **rule != Rule::Keep);
     let needs_rewrite =
-        |member: &&Member| member.has_rows && (rewrites_all || member.has_dropped_column || member.is_unlogged);
+        |member: &&Member| member.has_rows && (is_masked || member.has_dropped_column || member.is_unlogged);
     let rewritten_members: Vec<_> = table.members.iter().filter(needs_rewrite).collect();
     if let Some(Member { name, .. }) = rewritten_members.iter().find(|member| !member.is_heap) {
         return Err(Error::refused(format!(
@@ -114,10 +110,10 @@ fn plan_table<'a>(
     Ok(TablePlan { database: &database.name, table, rules, values, rewritten_members })
 }
 
-pub fn plan_tables<'a>(databases: &'a [Database], rules: &'a Rules, rewrites_all: bool) -> Result<Vec<TablePlan<'a>>> {
+pub fn plan_tables<'a>(databases: &'a [Database], rules: &'a Rules) -> Result<Vec<TablePlan<'a>>> {
     check_completeness(databases, rules)?;
     let tables = databases.iter().flat_map(|database| database.tables.iter().map(move |table| (database, table)));
-    tables.map(|(database, table)| plan_table(database, table, rules, rewrites_all)).collect()
+    tables.map(|(database, table)| plan_table(database, table, rules)).collect()
 }
 
 /// Returns the foreign keys that the masked rows could violate, each with its database's name.
@@ -151,7 +147,7 @@ pub fn list_affected_foreign_keys<'a>(
                             key.name, key.table_name, child.name, parent.name
                         )));
                     }
-                    // Also `hash` on both sides: a collation can equate different texts, and a column can round a hash.
+                    // Also `hash` on both sides: a cast between the two types can equate values that have different hashes.
                     _ => true,
                 };
             }

@@ -1,5 +1,6 @@
 //! Removes the raw values that are outside the tables' own files.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use branchline_types::{Error, Result, ResultExt};
@@ -8,6 +9,7 @@ use tokio::time::{sleep, timeout};
 
 use crate::catalog::Database;
 use crate::hash::{WORK_SCHEMA, build_function_definition};
+use crate::kept_tables;
 use crate::rules::{LARGE_OBJECT_COLUMN, Rule, Rules};
 use crate::session::SessionPool;
 
@@ -49,7 +51,8 @@ pub async fn remove_unfinished_work(pool: &SessionPool<'_>) -> Result<()> {
 pub async fn prepare_database(pool: &SessionPool<'_>, database: &Database, rules: &Rules) -> Result<()> {
     let preparation = async {
         let session = pool.open_session(Some(&database.name)).await?;
-        session.execute_statements(&format!("CREATE SCHEMA {WORK_SCHEMA}; {}", build_function_definition())).await?;
+        let functions = [build_function_definition(), kept_tables::build_function_definitions()].join("; ");
+        session.execute_statements(&format!("CREATE SCHEMA {WORK_SCHEMA}; {functions}")).await?;
         session.execute_statements("DELETE FROM pg_statistic; DELETE FROM pg_statistic_ext_data").await?;
         if rules.find_rule(&database.name, LARGE_OBJECT_COLUMN) != Some(&Rule::Keep) {
             session.execute_statements("TRUNCATE pg_largeobject").await?;
@@ -79,11 +82,12 @@ async fn drop_orphaned_files(pool: &SessionPool<'_>, database: &Database) -> Res
     );
     let session = pool.open_session(Some(&database.name)).await?;
     session.execute_generated(&query).await?;
-    session.execute_statements(&format!("DROP FUNCTION {WORK_SCHEMA}.hash; DROP SCHEMA {WORK_SCHEMA}")).await
+    let functions = ["hash", "get_raw_page", "count_page_items"].map(|name| format!("{WORK_SCHEMA}.{name}")).join(", ");
+    session.execute_statements(&format!("DROP FUNCTION {functions}; DROP SCHEMA {WORK_SCHEMA}")).await
 }
 
 /// `VACUUM FULL` copies a deleted row while any snapshot can still see it.
-async fn wait_for_old_snapshots(pool: &SessionPool<'_>) -> Result<()> {
+pub async fn wait_for_old_snapshots(pool: &SessionPool<'_>) -> Result<()> {
     let session = pool.open_session(None).await?;
     let xid = session.query_texts("SELECT pg_current_xact_id()::xid::text").await?.remove(0);
     let query = format!(
@@ -100,18 +104,29 @@ async fn wait_for_old_snapshots(pool: &SessionPool<'_>) -> Result<()> {
     timeout(SNAPSHOT_TIMEOUT, wait).await.map_err(build_error)?
 }
 
-/// The catalogs' dead rows hold statistics, missing-value defaults and large objects.
+/// The catalogs' dead rows hold statistics, missing-value defaults and large objects. A catalog that has only its indexes'
+/// metapages holds no row's bytes.
 async fn rewrite_catalogs(pool: &SessionPool<'_>, database: &Database) -> Result<()> {
     let query = "SELECT 'VACUUM (FULL, ANALYZE) ' || string_agg(oid::regclass::text, ', ') FROM pg_class \
-        WHERE relnamespace = 'pg_catalog'::regnamespace AND oid < 16384 AND relkind = 'r' AND NOT relisshared";
+        WHERE relnamespace = 'pg_catalog'::regnamespace AND oid < 16384 AND relkind = 'r' AND NOT relisshared \
+        AND pg_total_relation_size(oid) > current_setting('block_size')::int8 \
+            * (SELECT count(*) FROM pg_index WHERE indrelid IN (pg_class.oid, reltoastrelid))";
     pool.open_session(Some(&database.name)).await?.execute_generated(query).await
 }
 
-/// When it returns, the log has committed all of the job's WAL.
-pub async fn clean_databases(pool: &SessionPool<'_>, databases: &[Database]) -> Result<()> {
+/// Returns the number that the next new relation file gets, unless a file has it.
+async fn get_next_file_number(pool: &SessionPool<'_>) -> Result<u32> {
+    let query = "SELECT pg_nextoid('pg_class', 'oid', 'pg_class_oid_index')::text";
+    Ok(pool.open_session(None).await?.query_json(query).await?[0])
+}
+
+/// Returns the numbers of the catalogs' new files. By then, the log has committed all of the job's WAL.
+pub async fn clean_databases(pool: &SessionPool<'_>, databases: &[Database]) -> Result<Range<u32>> {
     try_join_all(databases.iter().map(|database| drop_orphaned_files(pool, database))).await?;
     wait_for_old_snapshots(pool).await?;
+    let first_file_number = get_next_file_number(pool).await?;
     try_join_all(databases.iter().map(|database| rewrite_catalogs(pool, database))).await?;
+    let file_numbers = first_file_number..get_next_file_number(pool).await?;
     let flush = "SELECT pg_logical_emit_message(false, 'branchline.flush', '', true)";
-    pool.open_session(None).await?.execute_statements(flush).await
+    pool.open_session(None).await?.execute_statements(flush).await.map(|()| file_numbers)
 }

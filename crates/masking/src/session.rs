@@ -2,6 +2,7 @@
 
 use branchline_compute_shared::COPY_ROLE_SETTING;
 use branchline_jobs::JobContext;
+use branchline_keyed_hash::UNSUPPORTED_VALUE_MESSAGE;
 use branchline_types::{Error, Result};
 use serde::de::DeserializeOwned;
 use tokio::sync::{Semaphore, SemaphorePermit};
@@ -15,12 +16,13 @@ const SETTINGS: &str = "SET search_path = pg_catalog, pg_temp; SET client_encodi
 
 pub struct SessionPool<'a> {
     context: &'a JobContext,
+    pub max_session_count: usize,
     permits: Semaphore,
 }
 
 impl<'a> SessionPool<'a> {
     pub fn new(context: &'a JobContext, max_session_count: usize) -> Self {
-        Self { context, permits: Semaphore::new(max_session_count) }
+        Self { context, max_session_count, permits: Semaphore::new(max_session_count) }
     }
 
     /// A caller that holds a session must not open another. `None` selects any PostgreSQL database.
@@ -73,6 +75,10 @@ pub fn redact_error(error: tokio_postgres::Error) -> Error {
     };
     let code = error.code().code();
     let problem = match (code, &code[..2]) {
+        ("0A000", _) if error.message() == UNSUPPORTED_VALUE_MESSAGE => {
+            "a value has no hash: it is citext with a letter of irregular case, such as U+0130, or it is not ASCII in a \
+            database that is not UTF-8; use null or an expression"
+        }
         ("23502", _) => "a masked value is null in a NOT NULL column",
         ("23505" | "23P01", _) => "the masked values are not unique",
         ("23514", _) => "a masked row violates a check constraint, or fits no partition",

@@ -1,8 +1,8 @@
 -- Every user table that is not a partition, with its columns and the tables of its partition tree.
-WITH RECURSIVE base_types (oid, base_oid) AS (
-    SELECT oid, oid FROM pg_type WHERE typtype <> 'd'
+WITH RECURSIVE base_types (oid, base_oid, base_modifier) AS (
+    SELECT oid, oid, -1 FROM pg_type WHERE typtype <> 'd'
     UNION ALL
-    SELECT domain.oid, base_oid FROM pg_type domain JOIN base_types ON typbasetype = base_types.oid
+    SELECT domain.oid, base_oid, greatest(typtypmod, base_modifier) FROM pg_type domain JOIN base_types ON typbasetype = base_types.oid
 ), type_components (oid, component_oid) AS (
     SELECT oid, unnest(ARRAY[typbasetype, typelem]) FROM pg_type
     UNION ALL SELECT unnest(ARRAY[rngtypid, rngmultitypid]), rngsubtype FROM pg_range
@@ -29,7 +29,9 @@ WITH RECURSIVE base_types (oid, base_oid) AS (
         'quoted_name', quote_ident(attname),
         'type_name', format_type(atttypid, atttypmod),
         'base_type_name', format_type(base_oid, NULL),
-        'is_string', typcategory = 'S',
+        'is_citext', typname = 'citext' AND typcategory = 'S',
+        'has_negative_scale', base_oid = 'numeric'::regtype AND format_type(base_oid, greatest(atttypmod, base_modifier)) LIKE '%,-%',
+        'has_nondeterministic_collation', attcollation IN (SELECT oid FROM pg_collation WHERE NOT collisdeterministic),
         'is_generated', attgenerated <> '',
         'has_dropped_attribute', atttypid IN (TABLE types_with_dropped_attribute)
     ) ORDER BY attnum) AS columns

@@ -26,6 +26,7 @@ mod bytes;
 mod control;
 mod event;
 mod page;
+mod page_residue;
 mod path;
 mod sequence;
 mod slot;
@@ -43,6 +44,7 @@ pub use event::{
 pub use page::{
     HEAP_BLOCKS_PER_MAP_PAGE, LINE_POINTER_SIZE, LinePointer, LinePointerState, PAGE_HEADER_SIZE, Page, PageHeader,
 };
+pub use page_residue::count_items_of_clean_page;
 pub use path::{BLOCKS_PER_SEGMENT_FILE, DEFAULT_TABLESPACE, DatabaseDirectory, GLOBAL_TABLESPACE, RelationPath};
 pub use sequence::{SEQUENCE_MAGIC, SequenceTuple};
 pub use slot::{SLOT_DIRECTORY, SlotState};

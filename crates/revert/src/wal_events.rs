@@ -4,10 +4,11 @@ use std::ops::Range;
 use std::pin::pin;
 
 use branchline_compute_shared::{REVERSAL_MARKER_PREFIX, UNLOGGED_WRITES_MAGIC};
-use branchline_log::{LogClient, WalBatch};
+use branchline_log::{Lineage, LogClient, WalBatch};
 use branchline_postgres_format::{Event, Oid, Record, ResourceManager, SegmentSize, WalDecoder, Xid};
 use branchline_types::{BranchId, Error, Fork, Lsn, RelationFork, RelationId, Result};
 use futures::TryStreamExt;
+use tokio::sync::OnceCell;
 
 use crate::TransactionSet;
 use crate::heap_records::{HeapChange, visit_heap_changes};
@@ -77,6 +78,7 @@ fn decode_batch(batch: &WalBatch, segment_size: SegmentSize, end_lsn: Lsn) -> Re
 
 pub struct WalReader {
     log: LogClient,
+    lineage: OnceCell<Lineage>,
     logs: Vec<(BranchId, Lsn)>,
     segment_size: SegmentSize,
     lsn: Lsn,
@@ -85,7 +87,13 @@ pub struct WalReader {
 impl WalReader {
     pub fn new(log: &LogClient, transactions: &TransactionSet) -> Result<Self> {
         let segment_size = SegmentSize::new(transactions.wal_segment_bytes)?;
-        Ok(Self { log: log.clone(), logs: transactions.logs.clone(), segment_size, lsn: transactions.start_lsn })
+        Ok(Self {
+            log: log.clone(),
+            lineage: OnceCell::new(),
+            logs: transactions.logs.clone(),
+            segment_size,
+            lsn: transactions.start_lsn,
+        })
     }
 
     /// Visits each unread event up to the record boundary `end_lsn`, which it awaits. It reports the LSN after each batch.
@@ -95,13 +103,15 @@ impl WalReader {
         mut visit: impl FnMut(Xid, WalEvent) -> Result<()>,
         report_progress: impl Fn(Lsn),
     ) -> Result<()> {
+        let (source, _) = *self.logs.last().expect("a history ends with its branch's own log");
+        let lineage = self.lineage.get_or_try_init(|| self.log.open_lineage(source)).await?;
         for &(branch, log_end_lsn) in &self.logs {
             let (end_lsn, segment_size) = (end_lsn.min(log_end_lsn), self.segment_size);
             let decode = async |batch| {
                 let task = tokio::task::spawn_blocking(move || decode_batch(&batch, segment_size, end_lsn));
                 task.await.map_err(Error::internal).flatten()
             };
-            let batches = self.log.stream_wal(branch, self.lsn..end_lsn);
+            let batches = lineage.stream_wal(branch, self.lsn..end_lsn)?;
             let mut batches = pin!(batches.map_ok(&decode).try_buffered(MAX_DECODING_THREADS));
             while let Some((events, lsn)) = batches.try_next().await? {
                 events.into_iter().try_for_each(|(xid, event)| visit(xid, event))?;

@@ -59,9 +59,9 @@ pub struct MaskingArguments {
     /// Sessions that rewrite tables and build indexes [default: 4]
     #[arg(long, value_name = "N")]
     jobs: Option<usize>,
-    /// Also rewrite the tables whose columns are all kept, which removes their deleted rows
+    /// Share the tables whose columns are all kept without a scan; a branch's superuser can then read their deleted rows
     #[arg(long, value_name = "true|false", num_args = 0..=1, require_equals = true, default_missing_value = "true")]
-    rewrite_all_tables: Option<bool>,
+    keep_deleted_rows: Option<bool>,
 }
 
 fn parse_interval(text: &str) -> Result<u64> {
@@ -79,7 +79,7 @@ impl MaskingArguments {
             source: self.from.as_ref().map(|from| parse_branch_of(&self.name.database, from)).transpose()?,
             refresh_interval_seconds: self.refresh_every,
             job_count: self.jobs,
-            rewrite_all_tables: self.rewrite_all_tables,
+            keep_deleted_rows: self.keep_deleted_rows,
         })
     }
 }

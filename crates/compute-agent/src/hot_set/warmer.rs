@@ -59,6 +59,8 @@ pub struct WarmingLimits {
     start_delay: Duration,
     /// A test branch has it. In a burst it reads its pages on demand, because warming would cost more than its start.
     burst_detector: Option<BurstDetector>,
+    /// The catalogs' files that a masking has rewritten.
+    pub catalog_file_numbers: std::ops::Range<u32>,
 }
 
 impl WarmingLimits {
@@ -85,6 +87,7 @@ impl WarmingLimits {
             loads_hot_set: true,
             start_delay: Duration::ZERO,
             burst_detector: (spec.is_test_branch && !is_standby).then_some(burst_detector),
+            catalog_file_numbers: 0..0,
         }
     }
 
@@ -112,6 +115,7 @@ impl WarmingLimits {
             loads_hot_set: true,
             start_delay: max_copy_time.min(MAX_LOCAL_COPY_DELAY),
             burst_detector: None,
+            catalog_file_numbers: 0..0,
         }
     }
 }
@@ -161,6 +165,7 @@ impl Warmer {
             list_catalog_pages(
                 state,
                 if limits.burst_detector.is_some() { &TEST_BRANCH_DATABASES } else { &FIRST_DATABASES },
+                |number| number < FIRST_USER_OID || limits.catalog_file_numbers.contains(&number),
                 limits.get_max_page_count().min(capacity_pages / 4),
             ),
         );
@@ -263,11 +268,16 @@ impl Warmer {
 
 /// Returns the pages that a first session is likely to read. It would fetch about 150 of them one at a time, and the
 /// hot set arrives too late for that, after two requests to the object store.
-fn list_catalog_pages(state: &StartState, databases: &[u32], max_page_count: usize) -> Vec<Key> {
+fn list_catalog_pages(
+    state: &StartState,
+    databases: &[u32],
+    is_catalog: impl Fn(u32) -> bool,
+    max_page_count: usize,
+) -> Vec<Key> {
     let mut keys = Vec::new();
     for listing in state.directories.iter().filter(|listing| databases.contains(&listing.directory.database)) {
         let DatabaseDirectory { tablespace, database } = listing.directory;
-        for size in listing.forks.iter().filter(|size| size.relation < FIRST_USER_OID && size.fork == Fork::Main) {
+        for size in listing.forks.iter().filter(|size| is_catalog(size.relation) && size.fork == Fork::Main) {
             let file =
                 RelationFork { relation: RelationId { tablespace, database, number: size.relation }, fork: size.fork };
             keys.extend((0..size.block_count.min(MAX_PAGES_PER_CATALOG)).map(|block| Key::for_page(file, block)));

@@ -27,8 +27,9 @@ pub struct TemplateSettings {
     pub refresh_interval_seconds: Option<u64>,
     /// The number of sessions that rewrite tables and build indexes. Defaults to 4.
     pub job_count: Option<usize>,
-    /// Also rewrites the tables whose columns are all kept, which removes their deleted rows.
-    pub rewrite_all_tables: Option<bool>,
+    /// Shares the tables whose columns are all kept, and their indexes, without a scan. Their deleted rows and old values
+    /// then stay readable for a branch's superuser. Defaults to false.
+    pub keep_deleted_rows: Option<bool>,
 }
 
 /// `GET /v1/databases/{database}/templates` returns an array of these.

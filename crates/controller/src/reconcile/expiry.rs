@@ -114,6 +114,15 @@ fn list_purgeable<'a>(
         |branch: &&BranchRecord| branches::get_undelete_deadline(database, branch).is_some_and(|end| end < now);
     let mut purgeable: HashSet<_> =
         branches.clone().filter(is_past_undelete).filter(is_past_retention).map(|branch| branch.id).collect();
+    // A parent that never had a server is no ancestor, but a reset finds its successor through its record.
+    let live_branches = branches.clone().filter(|branch| branch.deleted_at.is_none());
+    let parents: HashSet<_> = live_branches.clone().filter_map(|branch| branch.parent).collect();
+    let successors: HashSet<_> = live_branches.filter_map(|branch| branch.original_id).collect();
+    for branch in branches.clone().filter(|branch| parents.contains(&branch.id) && !branch.has_lost_history()) {
+        if successors.contains(&branch.get_original_id()) {
+            purgeable.remove(&branch.id);
+        }
+    }
     // The nearest ancestor's own record protects the older ones.
     for fork in branches.filter_map(|branch| branch.ancestry.first()) {
         purgeable.remove(&fork.branch);

@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use branchline_jobs::{JobKind, JobStatus, RunJob};
-use branchline_masking::{MaskingReport, MaskingTask};
+use branchline_masking::{MaskingResult, MaskingTask};
 use branchline_metadata::records::*;
 use branchline_metadata::{Record, Transaction, Versioned};
 use branchline_rpc::calls::page_server::GetLogicalSize;
@@ -49,7 +49,7 @@ fn apply_settings(current: Option<&TemplateDefinition>, settings: TemplateSettin
         key_seed: passwords::generate_password(),
         refresh_interval_seconds: None,
         job_count: DEFAULT_JOB_COUNT,
-        rewrites_all_tables: false,
+        keeps_deleted_rows: false,
     });
     let interval_seconds = settings.refresh_interval_seconds.or(current.refresh_interval_seconds);
     TemplateDefinition {
@@ -58,7 +58,7 @@ fn apply_settings(current: Option<&TemplateDefinition>, settings: TemplateSettin
         key_seed: current.key_seed,
         refresh_interval_seconds: interval_seconds.filter(|seconds| *seconds > 0),
         job_count: settings.job_count.unwrap_or(current.job_count),
-        rewrites_all_tables: settings.rewrite_all_tables.unwrap_or(current.rewrites_all_tables),
+        keeps_deleted_rows: settings.keep_deleted_rows.unwrap_or(current.keeps_deleted_rows),
     }
 }
 
@@ -108,11 +108,11 @@ impl VersionBuilder<'_> {
         let Self { controller, database, .. } = *self;
         jobs::delete_snapshots(controller, database, &self.job).await?;
         let copy = Box::pin(self.create_copy()).await?;
-        let report = self.mask_copy(copy).await?;
+        let result = self.mask_copy(copy).await?;
         // Every shard answers only once it has ingested the masking, so the first branch starts without waiting for that.
         let call = GetLogicalSize { branch: copy };
         retry_until_timeout(OUTAGE_TIMEOUT, || first_shard::call_first_shard(controller, database.id, &call)).await?;
-        Box::pin(self.request.commit_once(controller, "publish", || self.build_publication(copy, &report))).await
+        Box::pin(self.request.commit_once(controller, "publish", || self.build_publication(copy, &result))).await
     }
 
     /// Returns a new, nameless branch at the latest commit of `source`, with the conditions for storing it.
@@ -143,13 +143,13 @@ impl VersionBuilder<'_> {
         self.request.commit_once(controller, &format!("copy-{}", RequestId::generate().id), build_transaction).await
     }
 
-    async fn mask_copy(&self, branch: BranchId) -> Result<MaskingReport> {
+    async fn mask_copy(&self, branch: BranchId) -> Result<MaskingResult> {
         let controller = self.controller;
         computes::assign_compute(controller, branch, Priority::TestBranch).await?;
         let server = computes::wait_for_compute(controller, branch).await?;
-        let TemplateDefinition { rules, key_seed, job_count, rewrites_all_tables, .. } = self.definition.clone();
+        let TemplateDefinition { rules, key_seed, job_count, keeps_deleted_rows, .. } = self.definition.clone();
         let key = Secret::new(tokens::derive_secret(controller, "branchline masking key v1", key_seed.expose_value()));
-        let mut task = Some(MaskingTask { rules, key, job_count, rewrites_all_tables });
+        let mut task = Some(MaskingTask { rules, key, job_count, keeps_deleted_rows });
         let mut last_reply_time = Instant::now();
         loop {
             // Only the first call has the task, so an agent that has lost the job cannot mask the same copy again.
@@ -159,7 +159,7 @@ impl VersionBuilder<'_> {
             let is_assigned =
                 || controller.computes.get_record(&branch).is_some_and(|compute| compute.get_primary().id == server.id);
             match controller.call_node(&server.node, &call, CALL_TIMEOUT).await {
-                Ok(JobStatus::Finished(Ok(report))) => return serde_json::from_value(report).map_err(Error::internal),
+                Ok(JobStatus::Finished(Ok(result))) => return serde_json::from_value(result).map_err(Error::internal),
                 Ok(JobStatus::Running { .. }) => last_reply_time = Instant::now(),
                 Ok(JobStatus::Finished(Err(error))) | Err(error) if !is_assigned() => {
                     return Err(Error::unavailable(error));
@@ -172,7 +172,7 @@ impl VersionBuilder<'_> {
         }
     }
 
-    async fn build_publication(&self, copy: BranchId, report: &MaskingReport) -> Result<(Transaction, Template)> {
+    async fn build_publication(&self, copy: BranchId, result: &MaskingResult) -> Result<(Transaction, Template)> {
         let Self { controller, database, name, .. } = *self;
         let copy = names::get_live_branch(controller, copy).await?;
         let (mut transaction, version) = self.build_fork(copy.clone(), None).await?;
@@ -203,7 +203,8 @@ impl VersionBuilder<'_> {
                 )));
             }
         }
-        let masking = Some(Masking::Frozen(MaskedOrigin { template: name.into(), position }));
+        let catalog_file_numbers = result.catalog_file_numbers.clone();
+        let masking = Some(Masking::Frozen(MaskedOrigin { template: name.into(), position, catalog_file_numbers }));
         let transaction = transaction
             .require_current(&key, current.as_ref())
             .require_absent::<BranchNameRecord>(&key)
@@ -211,6 +212,6 @@ impl VersionBuilder<'_> {
             .put_record(&BranchRecord { masking, ..version })
             .delete_record::<ComputeRecord>(&copy.id)
             .put_record(&BranchRecord { deleted_at: Some(now), ..copy.value });
-        Ok((transaction, Template { report: Some(report.clone()), ..build_view(database, template) }))
+        Ok((transaction, Template { report: Some(result.report.clone()), ..build_view(database, template) }))
     }
 }

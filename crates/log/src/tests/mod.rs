@@ -5,6 +5,7 @@ mod etcd;
 mod fan_out;
 mod faults;
 mod formats;
+mod lineage;
 mod lost_wal;
 mod model;
 mod reading;

@@ -79,6 +79,9 @@ pub struct MaskedOrigin {
     pub template: String,
     /// The end of the masking. Earlier WAL and page versions hold raw data, so no read or fork may go below it.
     pub position: LogPosition,
+    /// The relation files that the masking gave to the catalogs, which a server's start prefetches.
+    #[serde(default)]
+    pub catalog_file_numbers: std::ops::Range<u32>,
 }
 
 /// Returns the cache size of a branch without `cache_bytes`.

@@ -10,8 +10,10 @@ use super::write_rules;
 use crate::cold_branch::run_client_program;
 use crate::harness::{TestCluster, get_text};
 
-const STORED_ORIGINS: &str = "closeddatabase deadrow droppedcolumn extendedstatistic heap index keptdeadrow largeobject \
-    missingvalue openfile prepared random statistic toast view viewindex wal";
+const STORED_ORIGINS: &str = "closeddatabase deadrow droppedcolumn extendedstatistic heap index keptdeadrow \
+    keptindex keptoldvalue kepttoast largeobject missingvalue openfile prepared random statistic toast view viewindex wal";
+const KEPT_ORIGINS: [&str; 4] = ["keptdeadrow", "keptindex", "keptoldvalue", "kepttoast"];
+const CLEAN_FILES_QUERY: &str = "SELECT pg_relation_filenode('currencies'), pg_relation_filenode('coupons')";
 /// For each column of each table: the number of values, and for a kept column their digest.
 const SUMMARY_SCRIPT: &str = r"SELECT format('SELECT %L, count(*), count(DISTINCT %I), %s FROM %s', attname, attname,
         CASE WHEN attname LIKE 'secret%' THEN '0' ELSE format('sum(hashtext(%I::text))', attname) END, attrelid::regclass)
@@ -61,7 +63,7 @@ async fn branch_of_a_template_can_obtain_no_marker() {
     let (expected_schema, expected_summary) =
         (dump_schema(&cluster, "shop").await, cluster.run_sql("shop", SUMMARY_SCRIPT).await);
     for (name, option, expected_origins) in
-        [("shared", "--jobs=3", &["keptdeadrow"][..]), ("rewritten", "--rewrite-all-tables", &[])]
+        [("shared", "--keep-deleted-rows", &KEPT_ORIGINS[..]), ("rewritten", "--jobs=3", &[])]
     {
         let (template, branch) = (format!("shop/{name}-template"), format!("shop/{name}"));
         let result = cluster.run_json(&["template", "create", &template, "--rules", &rules, option]).await;
@@ -90,6 +92,7 @@ async fn branch_of_a_template_can_obtain_no_marker() {
             cluster.run_sql(&branch, "SELECT count(*) FROM pg_stats WHERE pg_stats::text LIKE '%RAWMARK%'").await;
         assert_eq!(statistics, "0");
 
+        assert_eq!(cluster.run_sql(&branch, CLEAN_FILES_QUERY).await, cluster.run_sql("shop", CLEAN_FILES_QUERY).await);
         assert_eq!(dump_schema(&cluster, &branch).await, expected_schema, "seed={seed}");
         assert_eq!(cluster.run_sql(&branch, SUMMARY_SCRIPT).await, expected_summary, "seed={seed}");
         assert_eq!(cluster.run_sql(&branch, INTEGRITY_SCRIPT).await, "700\n0\n0\nt\n0", "seed={seed}");
@@ -111,6 +114,10 @@ async fn branch_of_a_template_can_obtain_no_marker() {
         assert_ne!(cluster.run_command(&[command, "shop/grandchild", "--xid", &raw_xid]).await.exit_code, Some(0));
     }
     // The history after the masking stays usable.
+    let insertion = "INSERT INTO currencies VALUES ('XTS') RETURNING pg_current_xact_id()";
+    let xid = cluster.run_sql("shop/rewritten", insertion).await;
+    let difference = cluster.run_json(&["diff", "shop/rewritten", "--xid", &xid]).await;
+    assert_eq!(difference["tables"][0]["inserted_rows"], 1);
     let xid = cluster.run_sql("shop/grandchild", "DROP TABLE products \\; SELECT pg_current_xact_id()").await;
     let history = cluster.run_json(&["history", "shop/grandchild"]).await;
     let origins = history["transactions"].as_array().unwrap().iter().map(|entry| get_text(&entry["branch"]));

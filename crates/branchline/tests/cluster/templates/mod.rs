@@ -3,6 +3,8 @@
 mod markers;
 mod oracle;
 mod random_schema;
+mod refresh_races;
+mod rule_checks;
 
 use branchline_local_cluster::Role;
 use branchline_metadata::records::{BranchRecord, ComputeRecord};
@@ -80,6 +82,37 @@ async fn check_refusals(cluster: &TestCluster, rules: &str) {
     cluster.expect_failure(2, &["branch", "undelete", "shop/+masked"]).await;
 }
 
+/// `first_token` owns `shop/own`. Another token of the same template reaches only its own branches.
+async fn check_second_token(cluster: &TestCluster, first_token: &str) {
+    let token = cluster.run_json(&["token", "create", "bot", "--scope", "branches", "--from", "shop/masked"]).await;
+    let token = format!("--token-file={}", write_file(cluster, "bot.token", &get_text(&token["token"])));
+    cluster.run_json(&[&token, "branch", "create", "shop/bot"]).await;
+    for arguments in [
+        &["uri", "shop/own"][..],
+        &["history", "shop/own"],
+        &["logs", "shop/own"],
+        &["branch", "create", "shop/copy", "--from", "own"],
+        &["branch", "create", "shop/own", "--replace"],
+        &["branch", "diff", "shop/bot", "own"],
+        &["branch", "reset", "shop/own"],
+        &["branch", "update", "shop/own", "--ttl", "1h"],
+        &["branch", "delete", "shop/own"],
+    ] {
+        cluster.expect_failure(3, &[&[&*token], arguments].concat()).await;
+    }
+    let uri = get_text(&cluster.run_json(&[&token, "uri", "shop/bot"]).await["uri"]);
+    connect_to_uri(&uri).await.unwrap();
+    let own_uri = get_text(&cluster.run_json(&[first_token, "uri", "shop/own"]).await["uri"]);
+    let (credentials, own_address) = (uri.split_once('@').unwrap().0, own_uri.split_once('@').unwrap().1);
+    assert!(connect_to_uri(&format!("{credentials}@{own_address}")).await.is_err());
+
+    let replacement = [first_token, "branch", "create", "shop/own", "--replace", "--from", "nested"];
+    let message = cluster.expect_failure(3, &replacement).await;
+    assert!(message.contains("from its descendant nested"), "{message}");
+    let message = cluster.expect_failure(3, &[&token, "branch", "diff", "shop/masked"]).await;
+    assert!(message.contains("template shop/masked has no parent"), "{message}");
+}
+
 async fn check_limited_token(cluster: &TestCluster) {
     let create_token = async |options: &[&str]| {
         let token = cluster.run_json(&[&["token", "create", "ci", "--scope", "branches"], options].concat()).await;
@@ -102,6 +135,7 @@ async fn check_limited_token(cluster: &TestCluster) {
         cluster.expect_failure(3, &[&token, "uri", source]).await;
         cluster.expect_failure(3, &[&token, "history", source]).await;
     }
+    check_second_token(cluster, &token).await;
     for command in ["rules", "refresh", "delete"] {
         cluster.expect_failure(3, &[&token, "template", command, "shop/masked"]).await;
     }
