@@ -78,13 +78,14 @@ superuser erased customers, and the values of a column whose creation was rolled
 |Option|Verdict|
 |---|---|
 |Rewrite every table|Safe, but nothing stays shared|
-|Trust the statistics' counters|They restart at a crash, and miss what a vacuum leaves in free space|
+|Trust the statistics' counters|They restart at a crash, and miss the free space of imported pages|
 |Vacuum, and zero the free space of each page|Shares the most, but needs a new WAL-logged page change in the shim. Not built|
 |Scan each table, and share it only if every byte belongs to a visible row|Chosen. Any other table gets `VACUUM FULL`|
 
-The scan compares the visible rows of a range with its line pointers, and requires zeros elsewhere, padding included. A clean
+The scan compares the visible rows of a range with its tuples, and requires zeros elsewhere, padding included. We expected that to
+rule out every table with updates, but our redo zeroes the space that pruning frees, so a vacuumed table passes. A clean
 heap proves nothing about its indexes: after `DELETE` and `VACUUM` the heap is empty, and the index has every key. So all indexes
-are rebuilt. The price is a read of every kept table, and a copy of each one that has had updates. `--keep-deleted-rows` is for
+are rebuilt. The price is a read of every kept table, and a copy of each one that has a dead row. `--keep-deleted-rows` is for
 users who trust their superusers; the marker test runs both modes.
 
 ## What the marker test showed

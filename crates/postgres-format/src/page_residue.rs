@@ -7,17 +7,21 @@ use crate::page::{LINE_POINTER_SIZE, PAGE_HEADER_SIZE};
 const LOWER_OFFSET: usize = 12;
 const LP_NORMAL: usize = 1;
 
-/// Returns the number of tuples, if each line pointer has one and all bytes outside those and the header are zero.
+/// Returns the number of tuples, if all bytes outside those, the header and the line pointers are zero.
 pub fn count_items_of_clean_page(page: &[u8; PAGE_SIZE]) -> Option<usize> {
     let lower = usize::from(u16::from_le_bytes([page[LOWER_OFFSET], page[LOWER_OFFSET + 1]])).max(PAGE_HEADER_SIZE);
     let pointers = page.get(PAGE_HEADER_SIZE..lower)?.as_chunks::<LINE_POINTER_SIZE>().0;
     let mut unused_bytes = *page;
     unused_bytes[..lower].fill(0);
+    let mut item_count = 0;
     for pointer in pointers.iter().map(|bytes| u32::from_le_bytes(*bytes) as usize) {
         let (offset, state, length) = (pointer & 0x7fff, pointer >> 15 & 3, pointer >> 17);
-        unused_bytes.get_mut(offset..offset + length).filter(|_| state == LP_NORMAL)?.fill(0);
+        if state == LP_NORMAL {
+            unused_bytes.get_mut(offset..offset + length)?.fill(0);
+            item_count += 1;
+        }
     }
-    (unused_bytes == [0; PAGE_SIZE]).then_some(pointers.len())
+    (unused_bytes == [0; PAGE_SIZE]).then_some(item_count)
 }
 
 #[test]

@@ -40,20 +40,21 @@ CREATE TABLE former_table AS SELECT 'RAWMARK_droppedtable_' AS value;
 DROP TABLE former_table;
 CREATE TABLE countries (name text PRIMARY KEY);
 INSERT INTO countries SELECT 'RAWMARK_keptdeadrow_' || n FROM generate_series(1, 20) n UNION SELECT 'Chile';
--- These two hold only visible rows, so they stay shared. The index of the second has keys of deleted rows.
-CREATE TABLE currencies (name text PRIMARY KEY);
-INSERT INTO currencies SELECT md5(n::text) FROM generate_series(1, 1000) n UNION ALL SELECT 'CLP';
+-- After a vacuum these two hold only visible rows, so they stay shared. The index of the second keeps keys of deleted rows.
+CREATE TABLE currencies (name text);
+INSERT INTO currencies SELECT md5(n::text) FROM generate_series(1, 1000) n UNION ALL SELECT 'RAWMARK_vacuumed_';
+UPDATE currencies SET name = 'CLP' WHERE length(name) < 32;
 CREATE TABLE coupons (name text PRIMARY KEY);
-INSERT INTO coupons SELECT 'RAWMARK_keptindex_' || n FROM generate_series(1, 1000) n;
-DELETE FROM coupons;
-VACUUM coupons;
--- After the vacuum, only free space has the old values.
-CREATE TABLE cities (name text);
-INSERT INTO cities SELECT CASE WHEN n < 9 THEN 'Lima' ELSE 'RAWMARK_keptoldvalue_' END FROM generate_series(1, 20) n;
-DELETE FROM cities WHERE name <> 'Lima';
-VACUUM cities;
+INSERT INTO coupons SELECT to_char(n, 'FM0000') FROM generate_series(0, 451) n;
+INSERT INTO coupons SELECT to_char(n % 452, 'FM0000') || 'RAWMARK_keptindex_' || n FROM generate_series(1, 3000) n;
+DELETE FROM coupons WHERE length(name) > 4;
+CREATE TABLE cities AS SELECT 'Lima' AS name;
+BEGIN;
+ALTER TABLE cities ADD mayor text;
+UPDATE cities SET mayor = 'RAWMARK_keptoldvalue_';
+ROLLBACK;
 CREATE TABLE manuals (name text STORAGE EXTERNAL);
-INSERT INTO manuals VALUES (repeat('RAWMARK_kepttoast_', 400));
+INSERT INTO manuals VALUES ('RAWMARK_kepttoast_' || repeat('0', 7000));
 UPDATE manuals SET name = repeat('ab', 3000);
 CREATE UNLOGGED TABLE sessions (token text PRIMARY KEY);
 INSERT INTO sessions VALUES ('RAWMARK_unlogged_');

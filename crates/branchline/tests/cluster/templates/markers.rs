@@ -40,6 +40,7 @@ async fn branch_of_a_template_can_obtain_no_marker() {
     let cluster = TestCluster::start().await;
     cluster.create_database("shop", &["--shards", "1", "--set", "autovacuum=off"]).await;
     cluster.run_sql("shop", &format!("{}{}", include_str!("fixed_schema.sql"), generate_schema(seed))).await;
+    cluster.run_sql("shop", "VACUUM FREEZE currencies, coupons").await;
     let raw_xid = cluster
         .run_sql("shop", "UPDATE accounts SET row_number = 1 WHERE row_number = 1 RETURNING pg_current_xact_id()")
         .await;
