@@ -11,7 +11,6 @@ use branchline_rpc::calls::gateway::{
     AttachListeners, CancelQuery, CancelSwap, ConnectionReport, PREPARE_TIMEOUT, PacePreparations, PrepareRoute,
     PrepareSwap, ResumeConnections, ServerAddress, SwapReport, SyncRoute, TransferReaderLocks, WaitForBackends,
 };
-use branchline_rpc::calls::swap_timeouts::MAX_ATTEMPT_OVERHEAD;
 use branchline_session_protocol::RelationLock;
 use branchline_types::{BranchId, Result};
 use parking_lot::Mutex;
@@ -179,15 +178,13 @@ impl Gateway {
         let previous_server = self.directory.find_server(branch);
         let expiry = self.schedule_expiry(branch, expires_after);
         let impact = self.impacts.open_entry(replacement.compute, expiry);
-        let session_count = self.list_branch_sessions(branch).len();
-        let swap_timeout = expires_after.saturating_sub(MAX_ATTEMPT_OVERHEAD);
         let generation = self.update_swap(branch, |state| {
             let now = Instant::now();
             let (preparation_time, queue) = match state.replacement.take().filter(|known| known.server == replacement) {
                 // An update would queue the refused preparations again, and the queue might then never empty.
                 Some(known) if known.queue.get_queued_count() > 0 => (known.preparation_time, known.queue),
                 Some(known) => (now, known.queue),
-                None => (now, Arc::new(PreparationQueue::new(now, session_count, swap_timeout))),
+                None => (now, Arc::new(PreparationQueue::new(now))),
             };
             state.replacement =
                 Some(Replacement { server: replacement, previous_server, preparation_time, expiry, queue, impact });
