@@ -42,8 +42,10 @@ run_workload() {
   pgbench) read_script=--select-only ;;
   sysbench)
     : >"$5/times"
+    # It exits with 2 after SIGALRM, which ends a run early, and with 1 after an error.
     SYSBENCH_SCRIPT=$script_directory/sysbench-timed.lua \
-      run_sysbench "--threads=$2" "--arrival-rate=$3" "--time=$4" "--times-path=$5/times" run &>"$5/report"
+      run_sysbench "--threads=$2" "--arrival-rate=$3" "--time=$4" "--times-path=$5/times" run &>"$5/report" ||
+      (($? == 2))
     return
     ;;
   esac

@@ -125,8 +125,8 @@ with three swaps each:
 |First version|1,362, 2,054, 2,314|1,505, 1,653, 1,654|
 |Direct hash, until all plans are used|1,639, 1,998, 2,082|1,331, 1,406, 1,416|
 
-So a first transaction still takes 1.2 to 1.6 times a later one, against 1.7 to 1.9. Measure the saturated row again first. If it stays under
-204a753's, remove `plan_statements` and compare.
+So a first transaction still takes 1.2 to 1.6 times a later one, against 1.7 to 1.9. The saturated row then had
+[76–85%](swap-measurements.md#the-causes-of-those-misses).
 
 `first_use_of_warmed_plan_equals_a_new_analysis` compares first uses with a new analysis, after random changes before the preparation,
 between it and the switch, and in the transaction.

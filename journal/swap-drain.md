@@ -155,7 +155,7 @@ emptied in the pause, which shortened its drain from 0.8 s to 0.09 s. Its worst 
 
 ## The measurement of 83540d8
 
-[performance.md](../docs/performance.md) has the figures: three rounds on 32 cores, without link-time optimization. The two rows with
+[swap-measurements.md](swap-measurements.md) has the figures: three rounds on 32 cores, without link-time optimization. The two rows with
 link delay and the long transactions ran at the same time in separate clusters, as did release 0.1.0's hot rows and long
 transactions. Its timeout of 12 s saved time, and is less than the new drain needs for long transactions. A pool's swap took
 45 s there, but the run was cut off before its summary.
@@ -203,7 +203,7 @@ finds its cause. The last row deserves more runs.
 The earlier script pinned the two agents, but let the clients and the storage nodes run on the same CPUs, and compared every second with
 the mean of both hosts' controls. `swap.sh` now keeps all else off the agents' CPUs, and compares each side of a switch with its own control.
 On 204a753 the saturated controls then were within 3%, but on c056782 they ranged from 5,900 to 7,600 TPS, in a run with CPU steal.
-[performance.md](../docs/performance.md#with-tls-and-round-trips) has the one short run so far. To examine next:
+[swap-measurements.md](swap-measurements.md#with-tls-and-round-trips) has the first short run. To examine next:
 
 - With 2,000 connections, the command lost its controller on both builds. We suspect the link emulator: it needs 36,000 sockets, and the limit was 20,000.
 - With one hot row at 0.5 ms, all three worst seconds began 2.7–3.0 s before the switch, at the swap's start, so the drain did not cause them. All

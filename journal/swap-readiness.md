@@ -82,3 +82,23 @@ Once, with 380 busy connections and five clusters on those cores, a promotion ex
 fixed timeout would also delay the restart after a hung host. So the 4 s now exclude the time in which the startup process or the
 postmaster is runnable, up to 30 s, and the old agent waits for as long as the new one reports that it is switching. In
 `promotion_that_waits_for_a_core_restarts_no_server`, a pause of 7.8 s kept the connection and the unlogged rows.
+
+## Spreading the preparations
+
+On a loaded machine, ten hot rows lost about 20% for as long as backends were being prepared, with the same CPU time for each transaction on the primary.
+A profile showed a quarter of a core in the link emulator's connection setup, and as much in the page servers' handshakes. Reusing the emulator's
+threads gained nothing. With 20 ms between the starts, the loss looked half as large. Commit 9c128038 spreads them over up to 4 s.
+
+An idle 32-core machine did not confirm that. Each cell has the worst seconds of three swaps, in %, with TLS and round trips of 0.5 ms:
+
+|Row|Not spread|Spread|
+|---|---|---|
+|`orders`|95.9, 97.7, 97.9|95.8, 97.4, 97.9|
+|`saturated`|75.9, 83.2, 84.8|79.2, 82.2, 87.8|
+|`hot1`|90.1, 90.6, 90.8|91.8, 95.1, 95.3|
+|`hot10`|89.9, 90.8, 92.6|85.9, 88.3, 94.0|
+
+The gain for one row is not the spreading's own, because the worst seconds without it contain the switch. Swaps of 200 connections took 5 s
+instead of 2-3, so the next commit removed it. It may help where the replacement shares its cores with storage.
+
+Not built: the handshakes run on the gateway's forwarding threads, whose load measure omits them. That may matter with 64 preparations at a time.

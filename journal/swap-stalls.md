@@ -103,7 +103,7 @@ and others a slow promotion call.
 ## Other workloads, larger than the cache
 
 At `23923ac`, each had 96 clients at 70% of its closed-loop rate, 16-18 GB and a 14 GB cache. All choose their rows uniformly,
-so nearly every transaction waits for a page server. [performance.md](../docs/performance.md#swaps) has the results, which miss
+so nearly every transaction waits for a page server. [swap-measurements.md](swap-measurements.md) has the results, which miss
 the targets. We did not run them at 50 GB, or on release 0.1.0.
 
 The backlogs of the first three, every 50 ms, show two different losses:
