@@ -73,7 +73,7 @@ memory every few seconds.
 ## Hot sets that a replacement missed
 
 `replacement_has_pages_that_were_first_read_after_its_warming` failed once in a full run: after 60 s the replacement had none of the table's pages.
-We blamed the new [pacer](warming-pace.md), which has no part in it. The failure needed a periodic publication between the table's creation and its eviction.
+We blamed a [pacer](warming-pace.md) of that time, which had no part in it. The failure needed a periodic publication between the table's creation and its eviction.
 The test now waits for that publication, and failed at once with the old code.
 
 |Cause|Rule now|

@@ -1,5 +1,7 @@
 # How fast a warming may run
 
+A restore's warming has no rate limit. Two pacers were built and [removed](#removing-the-pacer), because neither showed a gain.
+
 ## Problem
 
 On one idle 32-core machine with TLS and 0.5 ms round trips, a restore of 3 GB took the parent's worst second at 12,000 TPS
@@ -46,7 +48,7 @@ Wrong guesses:
 |A low priority|Nice values order only the threads of one session, and [it starved warming](warming.md#priority-after-a-restore) behind saturating readers|
 |A fixed limit|It wastes an idle host with a fast link|
 |Follow the latency of the parent or of misses|It needs a baseline, which a new server lacks, and cannot tell a cold page server from a busy one|
-|**A guaranteed rate, and more only while a quarter of the host's cores are idle**|Chosen. It cannot starve, and it protects every neighbor on the host|
+|**A guaranteed rate, and more only while a quarter of the host's cores are idle**|Chosen at first. It cannot starve, and it protects every neighbor on the host|
 
 The guaranteed rate is the 500 MB/s that `database show` assumes. A swap's replacement follows the same rule instead of its fixed
 800 MB/s. The window requests compression only while a warming is below that rate.
@@ -91,17 +93,44 @@ the restored branches were not verified.
 Those runs' logs show what filled the restored host. The page servers were 60% idle. The reads alone took 1.5 of its 8 cores, and
 the warming with the allocation of huge pages took about 5, for 45,000 pages a second. So the guaranteed 64,000 would never have applied.
 
-- **The guarantee of a restore or failover now starts at a fifth,** and rises over 60 s. A saturated host finishes at most 24 s later.
+- **The guarantee of a restore or failover then started at a fifth,** and rose over 60 s. A saturated host would finish at most 24 s later.
 - **The allocation of huge pages lasted as long as the warming:** 6 s for 1 GB of shared buffers, and 23 to 51 s for 5.5 GB. It must skip
-  the buffers in use on a busy server, but counted the backends only at its start, when a restored server has none. It now counts them for each page.
+  the buffers in use on a busy server, but counted the backends only at its start, when a restored server has none. A change counted them for each page.
 
 One machine could not judge either change, because its other work decided whether cores were idle. The question for separate machines:
 with 3 and 16 GB hot, does reaching full speed take less time with these rules than with a constant guarantee, or with no pacer?
 
+## Removing the pacer
+
+57f0dc76 has the constant guarantee, and 4027a9f5 the rising one with the change to huge pages. One build of the latter read switches that selected each rule.
+It ran on 11 virtual machines with TLS, synchronized clocks and round trips of about 2 ms: two compute hosts with 8 cores, and with 4 cores
+a client, a host for the gateway, etcd and the controller, four page servers, and three log servers with MinIO. 96 readers offered 5,000 reads a second, beside
+3,000 TPS on 3 GB and 2,000 on 16 GB. The p99 allowance was 6.5 ms. The rules alternated. No client saw an error; the orders were not verified afterwards.
+
+|Hot set, GB|Warming|Full speed, s|Reads in the third second|The control's read p99, ms|Load, s|
+|---|---|---|---|---|---|
+|3|No pacer|2.2|5,171|28|9.7|
+|3|Constant guarantee|5.3|6,192|15|7.5|
+|3|Rising guarantee|5.5|3,758|26|11.4|
+|3|The same without huge pages|Over 5|3,303|15|13.3|
+|3|The same, and faster only while half of the cores are idle|Over 5|1,861|45|13.4|
+|16|No pacer, with the change to huge pages|11.9, 12.8, over 17|2,649, 3,110, 2,030|28, 23, 30|Over 27|
+|16|Constant guarantee|Over 17 twice|3,166, 1,988|21, 41|Over 27|
+|16|Rising guarantee|8.5, over 17 twice|3,712, 1,313, 2,137|23, 30, 26|Over 27|
+
+**These runs are noisy.** The restored host lost up to 3.4 of its 8 cores to steal, which rose during the series, and a slow control raises the limit on the p99.
+They show no loss either: the best 16 GB run had the rising guarantee. But no rule gained repeatably, so the simplest one stays.
+
+One machine agreed. With 2.5 GB and six cores for the restored server, the reads' p99 in the fifth second was 7 ms without a limit,
+10 to 28 ms at a fixed 500 MB/s, and 22 to 28 ms at 100 MB/s. Those were eight single runs, of which some omitted huge pages or changed their allocation.
+Neither of those changes had a visible effect, so that one was removed too.
+
+We had expected misses to be cheap once the warming left them the cores. At 1,000 pages a second, the p99 stayed at 26 to 42 ms, against a control's 13, and backends
+waited almost only for pages. A miss took about 1 ms over the 0.5 ms link, and 90 to 130 µs of CPU in the page servers, in a profile without a dominant function.
+
 ## Next steps
 
-- Measure the chosen rule on an idle machine, for restores and swaps. Only the fixed limits above were.
-- The rule sees only the compute host's cores. A busy page server on another host slows a warming only through its window.
-- Profile the restored host's kernel time on separate machines, and repeat those runs with the chosen rule and `--p99-allowance`.
-- A host that is too busy to reach the guaranteed rate still mistakes that for a full link. On 4 overloaded cores, 838 MB crossed as 526 MB,
-  as with 204a753, and full speed took 4.4 s with both. From empty page servers it took 5.3 s, against 3.2 s, in one run each.
+- Full speed after 2 s needs cheaper misses, or fewer sequential ones. Slower warming does not give it.
+- Profile the restored host's kernel time on separate machines without steal. The first touch of new memory is the suspect.
+- Busy cores still look like a full link. Compression was then the largest cost of the page servers and, after `pwrite`, of the warming threads.
+- A restored server's allocation of huge pages still interrupts backends that connect after its start.

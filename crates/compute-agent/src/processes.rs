@@ -34,13 +34,3 @@ pub fn read_cpu_time(pid: u32) -> Option<Duration> {
 pub fn count_runnable_tasks() -> Option<usize> {
     read_to_string("/proc/loadavg").ok()?.split([' ', '/']).nth(3)?.parse().ok()
 }
-
-/// True if the host's runnable tasks leave a quarter of its cores idle. Above that, woken tasks often wait for a core.
-pub fn has_idle_cores() -> bool {
-    // Like the task count, this ignores the process's affinity and control group.
-    static CORE_COUNT: std::sync::LazyLock<usize> = std::sync::LazyLock::new(|| {
-        let statistics = std::fs::read_to_string("/proc/stat").unwrap_or_default();
-        statistics.lines().skip(1).take_while(|line| line.starts_with("cpu")).count()
-    });
-    count_runnable_tasks().is_some_and(|task_count| task_count * 4 <= *CORE_COUNT * 3)
-}

@@ -19,9 +19,6 @@ use crate::server::{find_server, get_server};
 /// Collapsing memory that is in use blocks its users while the kernel unmaps it from each process. A server with more
 /// backends than this keeps the small pages that it has.
 const MAX_INTERRUPTED_BACKEND_COUNT: c_int = 32;
-/// Buffers come into use in the order of their addresses. This many huge pages after one in use are skipped too, or each
-/// miss would wait for the collapse of its new buffer.
-const BUSY_MARGIN_PAGE_COUNT: usize = 8;
 /// Most failures concern the buffers that are being filled at that moment.
 const RETRY_DELAY: Duration = Duration::from_millis(20);
 const MAX_ATTEMPT_COUNT: usize = 8;
@@ -79,22 +76,17 @@ pub fn has_huge_pages() -> bool {
 
 /// Allocates all of the server's shared memory.
 pub fn collapse_shared_memory() -> Result<(), String> {
-    // A restored server gets its clients while this runs, which takes a minute for 5 GB on some virtual machines.
     // SAFETY: the caller is a backend, and zero selects all databases.
-    let is_busy = || unsafe { sys::CountDBBackends(0) } > MAX_INTERRUPTED_BACKEND_COUNT;
-    let mut skipped_addresses = 0..0;
+    let is_busy = unsafe { sys::CountDBBackends(0) } > MAX_INTERRUPTED_BACKEND_COUNT;
     let mut addresses: Vec<_> = iterate_addresses().collect();
     let max_refusal_count = addresses.len() / REFUSAL_DIVISOR;
     let mut last_error = String::new();
     for _ in 0..MAX_ATTEMPT_COUNT {
         addresses.retain(|&address| {
-            if is_busy() && is_allocated(address) {
-                skipped_addresses = address..address + (1 + BUSY_MARGIN_PAGE_COUNT) * HUGE_PAGE_BYTES;
-            }
-            let is_skipped = CurrentProcess.is_cancelled() || skipped_addresses.contains(&address);
+            let is_skipped = CurrentProcess.is_cancelled() || is_busy && is_allocated(address);
             !is_skipped && collapse_huge_page(address).map_err(|error| last_error = error.to_string()).is_err()
         });
-        get_collapse_flag().fetch_or(skipped_addresses.is_empty() && addresses.len() <= max_refusal_count, Relaxed);
+        get_collapse_flag().fetch_or(!is_busy && addresses.len() <= max_refusal_count, Relaxed);
         if addresses.is_empty() {
             return Ok(());
         }

@@ -3,7 +3,6 @@
 mod catalog;
 mod encoding;
 mod follower;
-mod pacer;
 mod publisher;
 mod source;
 mod streams;

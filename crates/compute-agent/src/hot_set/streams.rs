@@ -11,31 +11,22 @@ use std::time::{Duration, Instant};
 use branchline_compute_shared::{LoadBatch, ReadClass, SharedServer};
 use branchline_page_protocol::MAX_BATCH_PAGES;
 use branchline_types::{Key, Result};
-use parking_lot::Mutex;
 
-use super::pacer::Pacer;
 use super::window::{MAX_STREAM_PAGES, WarmingWindows, Window};
 use crate::cpu_shares::SERVER_NICE_INCREMENT;
-use crate::processes::has_idle_cores;
 
 /// The log writers then get about ten times a bulk stream's share of a contended core.
 const BULK_NICE_INCREMENT: i32 = 10;
 /// The page server, the link and the stream's thread then each have a batch to work on.
 const MIN_PENDING_BATCHES: usize = 3;
-/// The guaranteed rate of an urgent warming starts low. Its server's new backends and their misses then need the cores
-/// most, and each loaded page makes misses rarer. On a saturated host, it ends at most 24 s later.
-const URGENT_RAMP_DURATION: Duration = Duration::from_secs(60);
-const IDLE_CORE_POLL_INTERVAL: Duration = Duration::from_millis(4);
 
 #[derive(Clone, Copy)]
 pub struct StreamOptions {
     pub class: ReadClass,
     /// Every page server gets the same number of streams, so there can be more.
     pub min_stream_count: usize,
-    /// For all streams together, after `URGENT_RAMP_DURATION` if the class has one.
-    pub guaranteed_pages_per_second: u32,
-    /// The streams exceed that rate while the host has idle cores.
-    pub uses_idle_cores: bool,
+    /// For all streams together.
+    pub max_pages_per_second: Option<u32>,
 }
 
 /// One stream's share of its page server's window.
@@ -75,10 +66,13 @@ pub fn load_pages(
 ) -> Result<u64> {
     let groups = server.group_by_page_server(keys)?;
     let next_indexes: Vec<_> = groups.iter().map(|_| AtomicUsize::new(0)).collect();
-    let ramp_duration = if options.class == ReadClass::UrgentBulk { URGENT_RAMP_DURATION } else { Duration::ZERO };
-    let pacer = Mutex::new(Pacer::new(options.guaranteed_pages_per_second, ramp_duration, Instant::now()));
-    let has_spare_capacity = || options.class == ReadClass::Demand || options.uses_idle_cores && has_idle_cores();
-    let admit_batch = |page_count| pacer.lock().admit_batch(page_count, Instant::now(), has_spare_capacity);
+    let start_time = Instant::now();
+    let requested_page_count = AtomicUsize::new(0);
+    let wait_for_rate_limit = |page_count| {
+        let Some(rate) = options.max_pages_per_second else { return };
+        let due_time = Duration::from_secs(requested_page_count.fetch_add(page_count, Relaxed) as u64) / rate;
+        thread::sleep(due_time.saturating_sub(start_time.elapsed()));
+    };
     let run_stream = |group_index: usize| {
         let nice_increment = match options.class {
             ReadClass::Demand => 0,
@@ -94,23 +88,14 @@ pub fn load_pages(
             let max_pending_count = limit.update_limit(pending_count)?;
             let batch_size = max_pending_count.div_ceil(MIN_PENDING_BATCHES).min(MAX_BATCH_PAGES);
             // Rounding to the nearest batch keeps the mean number of pending pages at the limit.
-            if pending_count + batch_size / 2 >= max_pending_count || next_index.load(Relaxed) >= keys.len() {
+            if pending_count + batch_size / 2 >= max_pending_count {
                 return Ok(None);
-            }
-            while let Some(delay) = admit_batch(batch_size) {
-                // A sleep would also delay the admitted pages, which are hotter.
-                if pending_count > 0 {
-                    return Ok(None);
-                }
-                thread::sleep(delay.min(IDLE_CORE_POLL_INTERVAL));
             }
             let remaining_keys = keys.get(next_index.fetch_add(batch_size, Relaxed)..).unwrap_or_default();
             Ok(remaining_keys.chunks(batch_size).next().map(|keys| {
+                wait_for_rate_limit(keys.len());
                 report_batch(keys.len());
-                // Busy cores delay the window's probes as a full link does, and compression would load them further.
-                let is_link_saturated = pacer.lock().is_slowed_externally(Instant::now(), has_spare_capacity)
-                    && limit.window.as_deref().is_some_and(Window::is_link_saturated);
-                LoadBatch { keys, is_link_saturated }
+                LoadBatch { keys, is_link_saturated: limit.window.as_deref().is_some_and(Window::is_link_saturated) }
             }))
         };
         let mut loader = server.create_page_loader(options.class);

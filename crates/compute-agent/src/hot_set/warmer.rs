@@ -32,8 +32,8 @@ use crate::stopwatch::Stopwatch;
 const MAX_TEST_BRANCH_PAGE_COUNT: usize = 1 << 15;
 /// 400 MB/s.
 const TEST_BRANCH_PAGES_PER_SECOND: u32 = 50_000;
-/// 500 MB/s, which is the controller's default `warming_mb_per_second`. It takes about one core on each side.
-const PRODUCTION_PAGES_PER_SECOND: u32 = 64_000;
+/// 800 MB/s, which takes about one core in all. The old server still serves the clients, so their latency matters more.
+const STANDBY_PAGES_PER_SECOND: u32 = 100_000;
 /// With local versions a miss costs little, so the copy is not urgent. It would compete for cores and new memory with the
 /// start, the new backends and their first reads (journal/first-touch.md).
 const MAX_LOCAL_COPY_DELAY: Duration = Duration::from_secs(4);
@@ -66,23 +66,16 @@ pub struct WarmingLimits {
 impl WarmingLimits {
     pub fn choose(spec: &ComputeSpec, is_standby: bool, burst_detector: BurstDetector) -> Self {
         let core_count = std::thread::available_parallelism().map_or(1, usize::from);
-        let (min_stream_count, guaranteed_pages_per_second, max_page_count) = match (spec.is_test_branch, is_standby) {
-            (true, _) => (1, TEST_BRANCH_PAGES_PER_SECOND, MAX_TEST_BRANCH_PAGE_COUNT),
-            (false, true) => (MIN_STREAM_COUNT, PRODUCTION_PAGES_PER_SECOND, usize::MAX),
-            (false, false) => (
-                (core_count / CORES_PER_STREAM).clamp(MIN_STREAM_COUNT, MAX_STREAM_COUNT),
-                PRODUCTION_PAGES_PER_SECOND,
-                usize::MAX,
-            ),
+        let (min_stream_count, max_pages_per_second, max_page_count) = match (spec.is_test_branch, is_standby) {
+            (true, _) => (1, Some(TEST_BRANCH_PAGES_PER_SECOND), MAX_TEST_BRANCH_PAGE_COUNT),
+            (false, true) => (MIN_STREAM_COUNT, Some(STANDBY_PAGES_PER_SECOND), usize::MAX),
+            (false, false) => {
+                ((core_count / CORES_PER_STREAM).clamp(MIN_STREAM_COUNT, MAX_STREAM_COUNT), None, usize::MAX)
+            }
         };
         let class = if spec.is_test_branch || is_standby { ReadClass::Bulk } else { ReadClass::UrgentBulk };
         Self {
-            streams: StreamOptions {
-                class,
-                min_stream_count,
-                guaranteed_pages_per_second,
-                uses_idle_cores: !spec.is_test_branch,
-            },
+            streams: StreamOptions { class, min_stream_count, max_pages_per_second },
             max_page_count,
             loads_hot_set: true,
             start_delay: Duration::ZERO,
@@ -105,8 +98,7 @@ impl WarmingLimits {
         let streams = StreamOptions {
             class: ReadClass::Bulk,
             min_stream_count: LOCAL_COPY_STREAM_COUNT,
-            guaranteed_pages_per_second: LOCAL_COPY_PAGES_PER_SECOND,
-            uses_idle_cores: false,
+            max_pages_per_second: Some(LOCAL_COPY_PAGES_PER_SECOND),
         };
         let max_copy_time = Duration::from_secs(cache_page_count) / LOCAL_COPY_PAGES_PER_SECOND;
         Self {
@@ -169,12 +161,7 @@ impl Warmer {
                 limits.get_max_page_count().min(capacity_pages / 4),
             ),
         );
-        let options = StreamOptions {
-            class: ReadClass::Demand,
-            min_stream_count: 1,
-            guaranteed_pages_per_second: PRODUCTION_PAGES_PER_SECOND,
-            uses_idle_cores: true,
-        };
+        let options = StreamOptions { class: ReadClass::Demand, min_stream_count: 1, max_pages_per_second: None };
         tokio::task::spawn_blocking(move || load_pages(&catalog_server, &catalog_keys, options, None, drop));
 
         let progress = watch::Sender::new(WarmingProgress::default());
