@@ -71,7 +71,7 @@ The majority failed in both directions. Two of three controllers on an outdated 
 buckets, and no node reported it. With one of two controllers down, nothing was verified. A vote counts hosts, and says nothing about which bucket has the data.
 
 etcd already named the last verified node's object. That is now a chain: a process uploads only while its bucket has that token, and replaces it by
-compare-and-swap, at its start and after uploads. Running processes read the record every 5 s. One controller's confirmation suffices, and any verified node's
+compare-and-swap, at its start and after uploads. Running processes read the record every 5 s. At first one controller's confirmation sufficed; see the next section. Any verified node's
 miss still refuses, because a continuously replicated copy receives every token.
 
 |Rejected|Reason|
@@ -94,3 +94,19 @@ could replace that token and delete its object, while the next attempt made it t
 to etcd at most once. A new path for every attempt was rejected: a refused node would leave two objects a second.
 
 **Tests.** Both cases of `reproductions/metadata/bucket_token.py` fail on 31188e2.
+
+## The token and a quorum
+
+The token protects only against an outdated copy. A copy of a stopped cluster is current, so one misdirected controller moved that cluster, where the
+vote had required a majority. The two rules answer different questions, and a starting node now needs both.
+
+|Option|Result|
+|---|---|
+|The token and a plain majority|With one of two controllers down, no restarted storage node uploads again|
+|All controllers, or one that is verified|After a restart of all nodes with one failure domain lost, nothing is archived until an operator acts|
+|A majority, or any verified controller|One controller whose route changes while it runs would outvote two|
+|**A majority, or exactly half with one that is verified**|Chosen. For an odd count it is the earlier rule. A verified controller owes that to an earlier quorum and has the token, so the tie needs no new trust, unless its route has changed while it ran|
+
+Without a quorum, nodes upload nothing, keep their journals and raise `BucketUnverified`. A majority on a current copy still moves the cluster, as it always did.
+`half_of_the_controllers_cannot_select_a_current_copy` fails with the token alone. `most_controllers_on_a_copy_of_the_bucket_verify_no_log_server`
+had one of three controllers outdate the copy, which is the step that the rule forbids. It now uses two, and requires that the copy is outdated.

@@ -1,4 +1,4 @@
-"""Among copies of the bucket at one address, a cluster uses only the one with its token, and needs no majority for that."""
+"""Among copies of the bucket at one address, a cluster uses only the one with its token, which only a quorum can replace."""
 
 import re
 import socket
@@ -37,7 +37,7 @@ from reproductions.support.s3_proxy import S3Proxy, start_s3_proxy
 
 @define_case(timeout_seconds=300)
 def check_most_controllers_on_a_copy_of_the_bucket_verify_no_log_server(context):
-    """One of three controllers runs with the page servers, and they crash. The other two then start with the log servers.
+    """Two of three controllers run with the page servers, and they crash. Two controllers then start with the log servers.
 
     Trigger: those reach an earlier copy at the bucket's address. Control: they reach the bucket.
     """
@@ -47,7 +47,8 @@ def check_most_controllers_on_a_copy_of_the_bucket_verify_no_log_server(context)
     proxy = RoutingProxy(FIRST_PROXY_PORT, cluster.nodes["object-store-1"]["control_port"])
     proxy.start_serving(context)
     configuration = replace_configuration(cluster, f"127.0.0.1:{proxy.target_port}", f"127.0.0.1:{proxy.port}")
-    log_servers, first_nodes = cluster.list_nodes("log-server"), ["controller-1", *cluster.list_nodes("page-server")]
+    log_servers = cluster.list_nodes("log-server")
+    first_nodes = ["controller-1", "controller-2", *cluster.list_nodes("page-server")]
     bucket = cluster.get_data_directory("object-store-1") / "objects"
     copied_tokens = find_paths(bucket, "*/bucket-checks/*")
 
@@ -57,7 +58,7 @@ def check_most_controllers_on_a_copy_of_the_bucket_verify_no_log_server(context)
             cluster.start_node(name)
 
     start_nodes(configuration, cluster.list_nodes("etcd", "object-store") + first_nodes)
-    wait_until(lambda: not all(path.exists() for path in copied_tokens), 60)
+    require_condition(wait_until(lambda: not all(path.exists() for path in copied_tokens), 60), "the copy is current")
     kill_nodes_together(cluster, first_nodes)
     copy_configuration = re.sub(r'key_id = ".*"', f'key_id = "{COPY_KEY_ID}"', configuration)
     start_nodes(
@@ -127,12 +128,45 @@ def start_token_write_proxy(context, etcd_port):
     return token_path
 
 
-def wait_for_verified_bucket(cluster, name):
-    def is_verified():
-        with urlopen(f"http://127.0.0.1:{cluster.nodes[name]['control_port']}/metrics", timeout=20) as response:
-            return b"\nbranchline_bucket_unverified 0" in response.read()
+def is_bucket_verified(cluster, name):
+    with urlopen(f"http://127.0.0.1:{cluster.nodes[name]['control_port']}/metrics", timeout=20) as response:
+        return b"\nbranchline_bucket_unverified 0" in response.read()
 
-    assert_true(wait_until(is_verified, 40), f"{name} has not verified its bucket")
+
+def wait_for_verified_bucket(cluster, name):
+    assert_true(wait_until(lambda: is_bucket_verified(cluster, name), 40), f"{name} has not verified its bucket")
+
+
+@define_case(timeout_seconds=200)
+def check_half_of_the_controllers_cannot_select_a_current_copy(context):
+    """One of two controllers and a log server start while all other nodes are down. All nodes then start on the bucket.
+
+    Trigger: those two first reach a current copy at the bucket's address. Control: they reach the bucket.
+    """
+    cluster = context.start_cluster("--controllers", 2, "--object-latency", "none")
+    stop_cluster_and_serve_copy(context, cluster)
+    proxy = RoutingProxy(FIRST_PROXY_PORT, cluster.nodes["object-store-1"]["control_port"])
+    proxy.start_serving(context)
+    configuration = replace_configuration(cluster, f"127.0.0.1:{proxy.target_port}", f"127.0.0.1:{proxy.port}")
+    copy_configuration = re.sub(r'key_id = ".*"', f'key_id = "{COPY_KEY_ID}"', configuration)
+    cluster.configuration_path.write_text(copy_configuration if context.should_inject_fault else configuration)
+    names = ["controller-1", "log-server-1"]
+    log_lengths = {name: len(read_node_log(cluster, name)) for name in names}
+    for name in cluster.list_nodes("etcd", "object-store") + names:
+        cluster.start_node(name)
+
+    def has_result(name):
+        is_waiting = "only 1 of 2 controllers" in read_node_log(cluster, name)[log_lengths[name] :]
+        return is_waiting or is_bucket_verified(cluster, name)
+
+    require_condition(wait_until(lambda: all(map(has_result, names)), 60), "a node has not asked the controllers")
+    kill_nodes_together(cluster, names)
+    cluster.configuration_path.write_text(configuration)
+    for name in cluster.list_nodes(*SERVICE_ROLES):
+        cluster.start_node(name)
+    for name in cluster.list_nodes("controller", "log-server", "page-server"):
+        wait_for_verified_bucket(cluster, name)
+    cluster.create_database("shop")
 
 
 @define_case(timeout_seconds=200)

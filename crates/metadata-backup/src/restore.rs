@@ -100,7 +100,7 @@ impl MetadataSnapshot {
         // An operation can have failed after the backup, and must not act once its command has reported that.
         let operation_prefix = format!("{KEY_ROOT}{}/", branchline_metadata::records::OPERATIONS_TABLE);
         backup.entries.retain(|key, _| !key.starts_with(&operation_prefix));
-        // Controllers register again. Those that never return would delay the verification of each node's bucket.
+        // Controllers register again. Those that never return would prevent the verification of each node's bucket.
         let node_prefix = format_key::<NodeRecord>(&());
         backup.entries.retain(|key, value| {
             let node = value.as_ref().filter(|_| key.starts_with(&node_prefix));

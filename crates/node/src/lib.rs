@@ -32,7 +32,7 @@ pub use control_listener::start_listening;
 pub use health::{LINK_TIMEOUT, NodeHealth, ProbeObjectStore, ProbePeer, get_memory_bytes, probe_object_store};
 pub use metadata_relay::add_metadata_relay;
 pub use name_claim::{NameClaim, check_not_replaced};
-pub use object_check::{HasObject, has_object};
+pub use object_check::{HasObject, IsBucketVerified, has_object};
 use object_store::ObjectStore;
 use parking_lot::Mutex;
 pub use path_probe::probe_path;
@@ -109,6 +109,7 @@ impl NodeContext {
                 node.rpc.send_call(&control_address, &ProbeNode, LINK_TIMEOUT).await.map(drop)
             })
             .add_handler(|node, call| async move { object_check::answer_object_check(&node, call).await })
+            .add_handler(|node, IsBucketVerified {}| async move { Ok(node.health.is_bucket_verified()) })
             .add_handler(|node, ProbeObjectStore { timeout }| async move {
                 Ok(health::probe_object_store(&*node.objects, &node.name, true, timeout).await.is_ok())
             });

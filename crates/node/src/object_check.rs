@@ -15,6 +15,11 @@ pub struct HasObject {
 }
 define_call!(HasObject => bool);
 
+/// Served by every node.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct IsBucketVerified {}
+define_call!(IsBucketVerified => bool);
+
 pub(crate) async fn answer_object_check(node: &NodeContext, HasObject { path }: HasObject) -> Result<bool> {
     match has_object(&*node.objects, &path).await? {
         false if !node.health.is_bucket_verified() => Err(Error::unavailable("this node's bucket is not verified")),

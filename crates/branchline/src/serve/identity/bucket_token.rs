@@ -3,7 +3,8 @@
 //! etcd names one empty object, the token. **A process uploads only while its bucket has the token, and only such a process
 //! replaces it.** It does so at its start and after its uploads, so every earlier copy lacks the token.
 //!
-//! A current copy has the token too. Running nodes therefore refuse a starting process whose new token they do not find.
+//! A current copy has the token too. A starting process therefore needs a quorum of the controllers to find its new token, and
+//! is refused if a running node does not find it.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -12,7 +13,7 @@ use std::time::Duration;
 use async_trait::async_trait;
 use branchline_metadata::records::{BucketLocationRecord, BucketTokenRecord, ClusterRecord, NodeRecord, NodeRole};
 use branchline_metadata::{Metadata, Transaction, Versioned};
-use branchline_node::{HasObject, NodeContext, has_object};
+use branchline_node::{HasObject, IsBucketVerified, NodeContext, has_object};
 use branchline_objects::{ClusterBucket, UploadCheck};
 use branchline_types::{Error, ErrorKind, Result};
 use futures::StreamExt;
@@ -31,7 +32,7 @@ const TOKEN_CHECK_INTERVAL: Duration = Duration::from_secs(5);
 /// A starting process asks this many log servers and page servers, besides all controllers.
 const MAX_STORAGE_PEER_COUNT: usize = 16;
 const REPLY_TIMEOUT: Duration = Duration::from_secs(15);
-/// After a controller has found the new token, the other nodes have this long to disagree.
+/// After a quorum has found the new token, the other nodes have this long to disagree.
 const REPLY_GRACE_PERIOD: Duration = Duration::from_secs(1);
 /// An upload waits this long for a verification that has no result yet.
 const UPLOAD_WAIT_TIMEOUT: Duration = Duration::from_secs(3);
@@ -80,6 +81,8 @@ impl TokenMonitor {
         }
         if let (Err(error), true) = (&result, is_refusal(&result) && !is_refusal(&previous)) {
             tracing::error!(%error, "this node stores nothing in its bucket");
+        } else if let (Err(error), false) = (&result, is_refusal(&result) || result == previous) {
+            tracing::info!(%error, "the bucket is not verified yet");
         }
         self.context.health.set_bucket_verified(result.is_ok());
         self.is_unverified.set(result.is_err().into());
@@ -180,40 +183,58 @@ async fn replace_token(
     Ok(Some(path))
 }
 
-/// Succeeds if a controller finds `path`, and no verified node misses it.
-///
-/// Without a controller, a node that has missed a move of the stopped cluster would make the new bucket outdated.
+/// Exactly half of the controllers suffice only with one that an earlier quorum has verified. So a minority, or a half that has
+/// just started, cannot select a copy while the others are silent.
+fn is_quorum(confirmation_count: usize, controller_count: usize, has_verified_controller: bool) -> bool {
+    2 * confirmation_count + usize::from(has_verified_controller) > controller_count
+}
+
+/// Succeeds if a quorum of the registered controllers finds `path`, and no verified node misses it.
 async fn ask_running_nodes(context: &NodeContext, path: &str) -> Result<()> {
     let mut nodes = context.metadata.list_known_records::<NodeRecord>(&()).await?;
     nodes.retain(|node| node.name != context.name);
     nodes.shuffle(&mut rand::rng());
     let controllers = nodes.iter().filter(|node| node.role == NodeRole::Controller);
     let storage_nodes = nodes.iter().filter(|node| matches!(node.role, NodeRole::LogServer | NodeRole::PageServer));
+    let mut confirmation_count = usize::from(context.role == NodeRole::Controller);
+    let controller_count = confirmation_count + controllers.clone().count();
     let request = &HasObject { path: path.to_owned() };
     let mut calls = FuturesUnordered::new();
     for node in controllers.chain(storage_nodes.take(MAX_STORAGE_PEER_COUNT)) {
-        calls.push(async move { (context.rpc.send_call(&node.control_address, request, REPLY_TIMEOUT).await, node) });
+        calls.push(async move {
+            let is_verified_controller = node.role == NodeRole::Controller
+                && context.rpc.send_call(&node.control_address, &IsBucketVerified {}, REPLY_TIMEOUT).await == Ok(true);
+            (context.rpc.send_call(&node.control_address, request, REPLY_TIMEOUT).await, node, is_verified_controller)
+        });
     }
-    let mut is_confirmed = context.role == NodeRole::Controller;
-    let mut deadline = Instant::now() + if is_confirmed { REPLY_GRACE_PERIOD } else { REPLY_TIMEOUT };
-    while let Ok(Some((reply, node))) = timeout_at(deadline, calls.next()).await {
-        match reply {
-            Ok(false) => {
+    let mut has_verified_controller = false;
+    let mut deadline = Instant::now() + REPLY_TIMEOUT;
+    loop {
+        let has_quorum = is_quorum(confirmation_count, controller_count, has_verified_controller);
+        if has_quorum {
+            deadline = deadline.min(Instant::now() + REPLY_GRACE_PERIOD);
+        }
+        match timeout_at(deadline, calls.next()).await.ok().flatten() {
+            Some((Ok(false), node, _)) => {
                 return Err(Error::refused(format!(
                     "{} does not find the object {path} of {}, so one of them reaches a copy of the bucket",
                     node.name, context.name
                 )));
             }
-            Ok(true) if node.role == NodeRole::Controller => {
-                is_confirmed = true;
-                deadline = deadline.min(Instant::now() + REPLY_GRACE_PERIOD);
+            Some((Ok(true), node, is_verified_controller)) if node.role == NodeRole::Controller => {
+                confirmation_count += 1;
+                has_verified_controller |= is_verified_controller;
             }
-            _ => {}
+            Some(_) => {}
+            None if has_quorum => return Ok(()),
+            None => {
+                return Err(Error::unavailable(format!(
+                    "only {confirmation_count} of {controller_count} controllers have confirmed it; start the others and \
+                     check their access to the object store, or run `branchline node remove` for retired ones"
+                )));
+            }
         }
     }
-    is_confirmed.then_some(()).ok_or_else(|| {
-        Error::unavailable("no controller has confirmed it; start one, and check its access to the object store")
-    })
 }
 
 /// Returns the token's path if this node has written it.
