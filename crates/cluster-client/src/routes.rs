@@ -1,6 +1,6 @@
 //! Addresses of a database's shards.
 
-use std::collections::{BTreeSet, HashSet};
+use std::collections::{BTreeSet, HashMap};
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -46,15 +46,21 @@ impl RouteTable {
         credential
     }
 
+    /// `list_databases` returns each server's database, and whether that server has read a page since the last call.
     pub async fn ping_owners(
         &self,
         credential: Credential,
-        list_databases: impl Fn() -> HashSet<DatabaseId>,
+        mut list_databases: impl FnMut() -> Vec<(DatabaseId, bool)>,
     ) -> Infallible {
         let list_addresses = || {
-            let routes =
-                list_databases().into_iter().filter_map(|database| self.build_routes(database, &BTreeSet::new()));
-            routes.flat_map(|routes| routes.shards).map(|shard| shard.address).collect()
+            let mut addresses = HashMap::new();
+            for (database, has_read) in list_databases() {
+                for shard in self.build_routes(database, &BTreeSet::new()).into_iter().flat_map(|routes| routes.shards)
+                {
+                    *addresses.entry(shard.address).or_default() |= has_read;
+                }
+            }
+            addresses
         };
         ping_page_servers(&self.silent_addresses, credential, list_addresses).await
     }

@@ -166,6 +166,22 @@ impl Agent {
         self.computes.lock().values().map(|compute| compute.branch.get_database()).collect()
     }
 
+    /// The result lists each compute's database, and whether it has used its page cache since the previous call. A compute
+    /// without a running primary always counts, because it starts or replays.
+    pub fn track_page_reads(&self) -> impl FnMut() -> Vec<(DatabaseId, bool)> {
+        let mut statistics = HashMap::new();
+        move || {
+            let previous_statistics = std::mem::take(&mut statistics);
+            let computes = self.computes.lock().clone();
+            let read_activity = |(id, compute): (ComputeId, Arc<Compute>)| {
+                let current = compute.get_primary().ok().map(|primary| primary.server.shared.get_statistics());
+                statistics.insert(id, current);
+                (compute.branch.get_database(), current.is_none() || previous_statistics.get(&id) != Some(&current))
+            };
+            computes.into_iter().map(read_activity).collect()
+        }
+    }
+
     pub fn find_compute(&self, id: ComputeId) -> Result<Arc<Compute>> {
         let build_error =
             || Error::unavailable(format!("node {} does not run compute {id}", self.cluster.context.name));

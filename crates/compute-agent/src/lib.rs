@@ -139,7 +139,7 @@ pub async fn run_service(mut context: NodeContext, listeners: Listeners, config:
         result = context.serve_control(control, calls::build_routes(&agent).merge(import::build_routes(&agent))) => result,
         Err(error) = branchline_import::follow_imports(&agent.cluster, checkpoint_interval) => Err(error),
         never = agent.storage_probes.run_probes(|| agent.list_databases()) => match never {},
-        never = agent.cluster.routes.ping_owners(context.issue_node_credential(), || agent.list_databases()) => match never {},
+        never = agent.cluster.routes.ping_owners(context.issue_node_credential(), agent.track_page_reads()) => match never {},
         never = dependencies::publish_host_versions(&agent.servers) => match never {},
         never = replica_service::serve_replicas(&agent, data) => match never {},
         () = run_computes => Ok(()),
