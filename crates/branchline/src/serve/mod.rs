@@ -2,6 +2,7 @@
 
 mod config;
 mod enrollment;
+mod free_memory;
 mod identity;
 mod security;
 
@@ -122,6 +123,7 @@ impl<C: clap::Args> ServeArguments<C> {
         }
         let service_config = self.service.apply_to(select_section(sections))?;
         configure_process(node.json_logs)?;
+        free_memory::start_purging()?;
         if matches!(role, NodeRole::LogServer | NodeRole::PageServer) {
             // With huge pages, the heap of each thread occupies 3 MB (journal/log-fan-out.md).
             rustix::thread::disable_transparent_huge_pages(true).ok();
