@@ -1,5 +1,7 @@
 """The loss and the return of whole failure domains."""
 
+import time
+
 from reproductions.harness import assert_equal, assert_true, define_case, require_equal, run_query, wait_until
 from reproductions.support.databases import wait_for_query
 from reproductions.support.disasters import erase_nodes_together, kill_nodes_together
@@ -31,3 +33,22 @@ def check_logs_regain_their_spread_after_a_domain_returns(context):
     for uri, expected_count in zip(uris, (2, 1), strict=True):
         result = wait_for_query(uri, "UPDATE orders SET id = id", 30)
         assert_equal("result without domain 1", result, f"UPDATE {expected_count}")
+
+
+@define_case(timeout_seconds=200)
+def check_shards_do_not_collect_on_one_page_server_during_a_widespread_fault(context):
+    """Trigger: five of six page servers in different domains crash together. Control: none does."""
+    cluster = context.start_cluster("--page-servers", 6, "--object-latency", "none")
+    uri = cluster.create_database("shop", "--shards", 6)
+    run_query(uri, "CREATE TABLE orders AS SELECT generate_series(1, 1000) AS id")
+    survivor, *lost_names = cluster.list_nodes("page-server")
+    if context.should_inject_fault:
+        start_time = time.monotonic()
+        kill_nodes_together(cluster, lost_names)
+        has_all_shards = wait_until(lambda: cluster.get_registered_nodes()[survivor]["assignment_count"] == 6, 90, 1)
+        elapsed_seconds = time.monotonic() - start_time
+        assert_true(has_all_shards, "the shards have not left the lost page servers")
+        # A controller dates the silence up to one failure timeout early. Load can only lengthen this time.
+        assert_true(elapsed_seconds > 28, f"all shards moved within elapsed_seconds={elapsed_seconds:.1f}")
+    cluster.require_command("branch", "create", "shop/copy")
+    assert_equal("rows", wait_for_query(cluster.get_uri("shop/copy"), "SELECT count(*) FROM orders", 60), [(1000,)])

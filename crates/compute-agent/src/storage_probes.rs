@@ -26,6 +26,8 @@ const PROBE_INTERVAL: Duration = Duration::from_millis(500);
 const ATTEMPT_DURATION: Duration = Duration::from_millis(150);
 /// A pause of the agent itself fails only one attempt.
 const ATTEMPT_COUNT: u32 = 3;
+/// These are the servers whose clocks `get_cluster_time` reads, so both probes test the same links.
+const MAX_PROBED_LOG_SERVERS: usize = 5;
 const SCHEDULING_POLL_INTERVAL: Duration = Duration::from_millis(10);
 /// If a timer fires later than this, the agent is short of CPU.
 const MAX_SCHEDULING_DELAY: Duration = Duration::from_millis(25);
@@ -111,7 +113,9 @@ impl StorageProbes {
     /// Like `find_faults`, with probes that a busy host or storage node does not fail.
     async fn find_missing_paths(&self, page_servers: &BTreeSet<NodeName>) -> StorageFaults {
         let mut nodes = self.log.get_nodes().list_records(&());
-        nodes.retain(|node| node.role == NodeRole::LogServer || page_servers.contains(&node.name));
+        nodes.sort_by_key(|node| !node.is_reachable);
+        let log_servers = nodes.iter().filter(|node| node.role == NodeRole::LogServer).take(MAX_PROBED_LOG_SERVERS);
+        let nodes: Vec<_> = log_servers.chain(nodes.iter().filter(|node| page_servers.contains(&node.name))).collect();
         let paths = join_all(nodes.iter().map(|node| match node.role {
             NodeRole::LogServer => probe_path(&node.data_address),
             _ => probe_path(&node.control_address),

@@ -8,6 +8,8 @@ mod history;
 mod hosts;
 mod move_limits;
 mod observations;
+mod probe_limit;
+mod shard_owners;
 mod shared_probes;
 #[cfg(test)]
 mod simulation;
@@ -19,6 +21,7 @@ use branchline_rpc::calls::gateway::HostPath;
 pub use self::hosts::HostSummary;
 pub use self::move_limits::{FleetSize, MoveLimits};
 pub use self::observations::{Comparison, ComparisonKey, Observations};
+pub use self::shard_owners::{FaultyOwner, select_retained_owners};
 
 /// A node, or a server with a symptom, that shows no progress for this long is hung.
 const HANG_TIMEOUT: Duration = Duration::from_secs(10);

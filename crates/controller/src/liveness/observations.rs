@@ -9,6 +9,7 @@ use parking_lot::Mutex;
 use super::OwnStorageFault;
 use super::history::SymptomHistory;
 use super::hosts::HostHistory;
+use super::probe_limit::ProbeLimit;
 use super::shared_probes::SharedProbes;
 
 #[derive(Default)]
@@ -19,6 +20,7 @@ pub struct Observations {
     pub host_paths: SharedProbes<NodeName, Option<HostPath>>,
     pub path_comparisons: SharedProbes<NodeName, bool>,
     pub comparisons: SharedProbes<ComparisonKey, Result<Comparison>>,
+    pub comparison_limit: ProbeLimit,
 }
 
 #[derive(Clone, Default)]

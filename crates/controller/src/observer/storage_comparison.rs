@@ -3,7 +3,8 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use branchline_metadata::records::{ComputeRecord, NodeRecord, NodeRole};
+use branchline_metadata::TableCache;
+use branchline_metadata::records::{ComputeRecord, NodeRecord, NodeRole, ShardMapRecord};
 use branchline_rpc::RpcClient;
 use branchline_rpc::calls::agent::{FindStorageFault, StorageFault};
 use branchline_rpc::calls::gateway::RelayStorageProbe;
@@ -43,8 +44,8 @@ impl SuspectHost {
     }
 }
 
-fn list_page_servers(controller: &Controller, branch: BranchId) -> BTreeSet<NodeName> {
-    let map = controller.shard_maps.get_record(&branch.get_database());
+fn list_page_servers(shard_maps: &TableCache<ShardMapRecord>, branch: BranchId) -> BTreeSet<NodeName> {
+    let map = shard_maps.get_record(&branch.get_database());
     map.iter().flat_map(|map| &map.shards).map(|shard| shard.node.clone()).collect()
 }
 
@@ -54,7 +55,7 @@ pub async fn find_storage_fault(
     branch: BranchId,
     node: &NodeName,
 ) -> Result<Option<StorageFault>> {
-    let call = FindStorageFault { page_servers: list_page_servers(controller, branch) };
+    let call = FindStorageFault { page_servers: list_page_servers(&controller.shard_maps, branch) };
     controller.call_node(node, &call, STORAGE_CHECK_TIMEOUT).await
 }
 
@@ -83,7 +84,7 @@ pub async fn compare_hosts(
     let key = ComparisonKey {
         suspect_host: probes_own_host.then(|| primary.node.clone()),
         other_hosts: hosts.into_iter().take(MAX_COMPARED_HOSTS).collect(),
-        page_servers: list_page_servers(controller, current.branch),
+        page_servers: list_page_servers(&controller.shard_maps, current.branch),
     };
     let find_node = |name: &NodeName| Some(controller.nodes.get_record(name)?.value.clone());
     let build_probe = || {
@@ -93,9 +94,35 @@ pub async fn compare_hosts(
             relays: if node.is_reachable { Vec::new() } else { list_reachable_nodes(controller, NodeRole::Gateway) },
             node,
         });
-        run_comparison(controller.context.rpc.clone(), call, suspect_host, other_hosts)
+        let is_obsolete = build_obsolescence_check(controller, current.branch, &key);
+        let (rpc, admission) = (controller.context.rpc.clone(), controller.observations.comparison_limit.clone());
+        async move {
+            let permit = admission.acquire_permit().await;
+            if is_obsolete() {
+                return Err(Error::unavailable("the server stays; its fault has ended, or its shards have moved"));
+            }
+            permit.run_probe(run_comparison(rpc, call, suspect_host, other_hosts)).await
+        }
     };
     controller.observations.comparisons.start_probe(key.clone(), build_probe).await
+}
+
+/// The result tells whether a comparison that has waited for its permit lacks its reason.
+fn build_obsolescence_check(
+    controller: &Controller,
+    branch: BranchId,
+    key: &ComparisonKey,
+) -> impl Fn() -> bool + use<> {
+    let (maps, statuses) = (controller.shard_maps.clone(), controller.compute_statuses.clone());
+    // The statuses of a silent host can be stale.
+    let reporting_host = key.suspect_host.clone().filter(|host| controller.is_reachable(host));
+    let page_servers = key.page_servers.clone();
+    move || {
+        let has_fault = |host: &NodeName| {
+            statuses.list_records(&()).iter().any(|status| status.node == *host && status.storage_fault.is_some())
+        };
+        reporting_host.as_ref().is_some_and(|host| !has_fault(host) || list_page_servers(&maps, branch) != page_servers)
+    }
 }
 
 /// The other hosts must reach the same storage nodes both before and after `suspect_host` fails to, so that a storage

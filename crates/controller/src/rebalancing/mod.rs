@@ -52,9 +52,14 @@ impl Round {
     }
 }
 
-/// Moves every shard whose node is not eligible to its secondary. Returns `None` if there is none, or no node for it.
-pub fn evacuate_shards(current: &ShardMapRecord, nodes: &[PageServer]) -> Option<ShardMapRecord> {
-    let owners = current.shards.iter().map(|shard| &shard.node);
+/// Moves every shard whose node is neither eligible nor in `retained_owners` to its secondary. Returns `None` if there is none,
+/// or no node for it.
+pub fn evacuate_shards(
+    current: &ShardMapRecord,
+    nodes: &[PageServer],
+    retained_owners: &HashSet<NodeName>,
+) -> Option<ShardMapRecord> {
+    let owners = current.shards.iter().map(|shard| &shard.node).filter(|owner| !retained_owners.contains(owner));
     let lost_owners: HashSet<_> =
         owners.filter(|owner| !nodes.iter().any(|node| node.name == **owner && node.is_eligible)).collect();
     let mut map: Option<ShardMapRecord> = None;

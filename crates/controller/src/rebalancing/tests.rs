@@ -41,13 +41,14 @@ fn list_nodes(map: &ShardMapRecord) -> Vec<&str> {
 #[test]
 fn lost_node_shards_spread_over_other_nodes_with_new_generations() {
     let eligible_nodes = ["a", "b"].map(build_node);
-    let map = evacuate_shards(&build_map(&["a", "lost", "lost"]), &eligible_nodes).unwrap();
+    let map = evacuate_shards(&build_map(&["a", "lost", "lost"]), &eligible_nodes, &HashSet::new()).unwrap();
+    assert_eq!(evacuate_shards(&build_map(&["a", "lost"]), &eligible_nodes, &["lost".into()].into()), None);
     assert!(matches!(list_nodes(&map)[..], ["a", "b", "a"] | ["a", "a", "b"]), "{map:?}");
     let reordered_nodes = ["b", "lost", "a"].map(build_node);
     let secondaries = build_map(&["a", "lost", "lost"]).list_secondaries(&"lost".into(), &reordered_nodes);
     assert_eq!(secondaries, [1, 2].map(|index| (index, &map.shards[index].node)));
     assert_eq!(map.shards.iter().map(|shard| shard.generation.0).collect::<Vec<_>>(), [1, 2, 2]);
-    assert_eq!(evacuate_shards(&map, &eligible_nodes), None);
+    assert_eq!(evacuate_shards(&map, &eligible_nodes, &HashSet::new()), None);
 }
 
 #[test]

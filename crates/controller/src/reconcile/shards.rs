@@ -4,17 +4,22 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use branchline_metadata::placement::list_page_servers;
-use branchline_metadata::records::{NodeFault, NodeRole, ShardMapRecord};
+use branchline_metadata::records::{NodeFault, NodeRecord, NodeRole, ShardMapRecord};
 use branchline_metadata::{Transaction, Versioned};
 use branchline_types::{DatabaseId, NodeName};
 
 use super::StepRunner;
 use crate::controller::Controller;
+use crate::liveness::{FaultyOwner, select_retained_owners};
 use crate::placement::Candidates;
 use crate::rebalancing::{ROUND_INTERVAL, evacuate_shards, plan_shard_moves};
 use crate::shard_handover::{list_changed_shards, prepare_handover};
 
 const MAX_CONCURRENT_MOVES: usize = 32;
+
+fn can_serve_shards(node: &NodeRecord) -> bool {
+    node.is_reachable && !node.faults.contains(&NodeFault::ServesNoShards)
+}
 
 pub struct ShardReconciler {
     controller: Arc<Controller>,
@@ -34,12 +39,13 @@ impl ShardReconciler {
     pub fn start_steps(&mut self) {
         let maps = self.controller.shard_maps.list_records(&());
         let nodes = list_page_servers(&self.controller.nodes);
+        let retained_owners = select_retained_owners(self.list_faulty_owners());
         for current in &maps {
-            if let Some(map) = evacuate_shards(current, &nodes) {
+            if let Some(map) = evacuate_shards(current, &nodes, &retained_owners) {
                 self.publish_map(current, map);
             }
         }
-        if !self.moves.is_idle() {
+        if !self.moves.is_idle() || !retained_owners.is_empty() {
             self.last_move_at = Instant::now();
         }
         if self.last_move_at.elapsed() > ROUND_INTERVAL {
@@ -51,12 +57,23 @@ impl ShardReconciler {
         }
     }
 
+    fn list_faulty_owners(&self) -> Vec<FaultyOwner> {
+        let mut nodes = self.controller.nodes.list_records(&());
+        nodes.retain(|node| node.role == NodeRole::PageServer && !can_serve_shards(node));
+        let faulty_owners = nodes.iter().map(|node| FaultyOwner {
+            name: node.name.clone(),
+            failure_domain: node.failure_domain.clone(),
+            silence_duration: self.controller.clock.get_silence_duration(&node.name),
+        });
+        faulty_owners.collect()
+    }
+
     fn publish_map(&mut self, current: &Versioned<ShardMapRecord>, map: ShardMapRecord) {
         self.last_move_at = Instant::now();
         let transaction = Transaction::new().require_unchanged(current).put_record(&map);
         let can_flush = |name: &NodeName| {
             let node = self.controller.nodes.get_record(name);
-            node.is_some_and(|node| node.is_reachable && !node.faults.contains(&NodeFault::ServesNoShards))
+            node.is_some_and(|node| can_serve_shards(&node))
         };
         let is_planned = list_changed_shards(current, &map).iter().all(|(source, _)| can_flush(&source.node));
         let runner = if is_planned { &self.moves } else { &self.failovers };
