@@ -90,3 +90,63 @@ import when a shard moves, and abandons the first attempt without stopping it. T
 A login timed out after 5,000 logins to 299 databases. That build replaced the servers of a late agent, and had no login queue. With both
 changed, 2,000 logins to 39 databases on four saturated cores all succeeded, and no server was replaced. The original run has no logs, so its cause
 is likely, not proven.
+
+## 1,000 databases on 200 nodes
+
+**One machine cannot run this size.** 200 nodes on 16 cores were saturated before their first hundred databases, and held 27 GB when the run was stopped at
+about 190. The question for separate machines is therefore all of it: whether a restart, the loss of a host and of a failure domain, `swap --all`, a restore and
+the balance meet their targets with 1,000 databases on 200 nodes, with TLS and real round trips, and what etcd and each role then use.
+The smallest cluster that answers it has about 100 cores for the 192 storage and compute nodes, 16 on each machine, and separate machines for etcd, the object store and the clients.
+
+### The run
+
+17 virtual machines: twelve of 8 cores with 7 agents, 6 page servers and 3 log servers each; three with etcd, a controller and two gateways; one with MinIO; one
+for the clients. That is 201 nodes in three domains, with TLS, S3's added latency and round trips of at least 2 ms. Each database had the default of 8 shards.
+Traffic passed through one tunnel process on each machine, which used 60% of a core before any fault, and processors differed by up to a factor of 2.
+Each row is one attempt, and **the cluster failed at this size**.
+
+|Step|Result|
+|---|---|
+|1,000 databases, 1,075 commits a second|No error; the longest gap of each second was 0.06 to 0.27 s|
+|Restore, median of seven|0.53 s with one database, and 0.67 s with 1,000 idle ones. 10,000 branches were not created|
+|Loss of one machine: 84 servers, 6 page servers, 3 log servers|Up to 411 databases waited, 59 nodes were unreachable at once, 186 servers were replaced, and the longest gap was over 115 s|
+|Restart of all nodes|No commit in 97 s. This attempt is invalid: the script started 42 nodes while their predecessors held their directories|
+|Restart again, controllers 10 s later; and again without controllers|No commit in 48 s; none in 54 s. The first attempt had left the shards uneven|
+|Page servers of one machine every 4 s, then the agents, and then the controllers; log servers kept running|844 databases committed 22 s after the first agent's start, and all after about 55 s|
+|`swap --all` of 299, with the object store still overloaded|Stopped after 75 s, with 15 client errors and a gap of 56 s|
+|Loss of one machine again, with the limit on comparisons and `failure_timeout_millis = 60000`|About 70 databases waited, for up to 13.5 s, and 71 servers were replaced. Starts still met the overloaded store|
+|Verification|**Not completed.** Reads of two databases timed out after 40 s, which ended the client. No missing row was reported|
+
+The loss of a domain and the balance were not measured, because the store never recovered.
+
+|Cause|Evidence|Change|
+|---|---|---|
+|One lost page server gives most servers a storage fault. Each had its own comparison, because no two databases share all page servers, and each compared host connected to every log server|Over 100,000 connections from each machine within 20 s, mostly to log servers|16 comparisons at a time and 40 a second; a queued one whose reason has ended is skipped; 5 log servers. With the first two and the longer timeout, two machines opened 3,600 and 6,200 in 15 s|
+|Shards left every page server that was late, starting or without the store, and overloaded the rest|5,030 moves in 2 minutes. One page server had 628 shards instead of 111, and later 4,429|While the faulty ones exceed one domain by more than two, shards leave only those that have been silent for 30 s. **It ran only with six page servers**|
+|A node's requests to the object store have no bound, and a timeout discards its connection|3,000 unanswered SYNs on one machine. MinIO had 23,000 connections against a limit of 20,000 descriptors, and lost 25,000 SYNs a second at its accept queue|**None.** A fixed limit would also slow cold reads, and no run remained to tune an adaptive one|
+
+The first version of the pause counted only page servers that still had shards, so a fault that reached them one by one would have passed it.
+
+I had expected whole-table watches to fail first. etcd delivered 45,000 events a second to 2,762 watches, for 340 writes and 1,700 requests, with 1.6 to 2.8 cores of
+the one member that every node had chosen. It timed out only after the three causes above had multiplied the writes.
+
+### Idle costs
+
+|Change|Before|After|
+|---|---|---|
+|Agents ping every 20 ms only the page servers that they read from|Over 200,000 pings a second at this size (computed)|About 10,000 (computed; not measured apart)|
+|Freed memory returns to the kernel every 5 s, in units of 64 kB|14.2 MB for each of 150 idle databases|9.0 MB, of which 6.0 in page servers; single runs, not alternated|
+
+I had taken a page server's 10 MB for each database to be shard state. With `MIMALLOC_PURGE_DELAY=0` and no huge pages, three page servers with 45 databases held 187 MB instead of 601, so
+most was freed memory. That setting would put a system call on every large free. A smaller purge unit alone gained nothing.
+
+### Next steps
+
+1. Bound each node's concurrent object requests, with a limit that falls on timeouts, and start a request's timeout at its admission. Let a late probe keep its connection.
+2. Repeat the run with a store that has capacity to spare. Save the acknowledged IDs before the verification.
+3. After a restart, each takeover calls every agent (`ask_compute_agents`): 84,000 calls. One call for each pair of agents would do.
+4. Probes grow with pairs of nodes: an idle database cost 25 millicores here. An agent probes each page server over two connections, and a page server probes every log server.
+5. Start each node on a random member of etcd. While etcd was slow, nodes turned to the controllers' relay, and filled its 4,096 connections.
+6. `domain_loss` with 200 databases on 19 nodes gave 4.5, 4.7 and 7.9 s. In the last, etcd elected a leader, a member stalled, and the page server that had just returned attached 275 shards
+   with empty caches, so the median start state took 2.9 s. Evacuation should prefer a node that has a replica.
+7. Give a small database one shard. Eight multiply its flushes, manifests and page-server pairs.

@@ -38,6 +38,11 @@ def map_concurrently(function: Callable[[Item], Output], items: Iterable[Item]) 
         return list(pool.map(function, items))
 
 
+def compute_think_seconds(names: list[str]) -> dict[str, float]:
+    weight_sum = sum(1 / rank for rank in range(1, len(names) + 1))
+    return {name: 1 / (MIN_TPS + ZIPF_TPS / rank / weight_sum) for rank, name in enumerate(names, 1)}
+
+
 def count_failed_logins(uris: list[str]) -> int:
     barrier = threading.Barrier(len(uris))
 
@@ -74,9 +79,7 @@ class Fleet:
         self.writers[name] = OrderWriters(self.context, self.uris[name], 1, self.think_seconds[name])
 
     def start_writers(self) -> None:
-        weight_sum = sum(1 / rank for rank in range(1, len(self.uris) + 1))
-        for rank, name in enumerate(self.uris, 1):
-            self.think_seconds[name] = 1 / (MIN_TPS + ZIPF_TPS / rank / weight_sum)
+        self.think_seconds |= compute_think_seconds(list(self.uris))
         map_concurrently(self.start_writer, self.uris)
 
     @contextlib.contextmanager
