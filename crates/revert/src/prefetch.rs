@@ -3,14 +3,12 @@
 //! An announcement is only a hint. The shim validates it, so an outdated list of indexes costs only cache misses.
 
 use std::fmt::Write;
-use std::rc::Rc;
 
 use branchline_compute_shared::{
     PREFETCH_BLOCKS_SETTING, PREFETCH_KEY_SEPARATOR, PREFETCH_KEYS_SETTING, PREFETCH_VALUE_SEPARATOR,
 };
 use branchline_postgres_format::Oid;
 use itertools::Itertools;
-use serde::Deserialize;
 use tokio_postgres::types::Type;
 
 use crate::catalog::Table;
@@ -21,14 +19,6 @@ use crate::session::{Row, Session, SqlResult, TID_PLAN};
 const MAX_PART_BLOCKS: usize = 1024;
 /// A B-tree refuses a longer key unless it is compressible.
 const MAX_VALUE_BYTES: usize = 2704;
-
-#[derive(Deserialize)]
-pub struct TableStorage {
-    /// Each B-tree's OID and key columns. An expression has the number 0.
-    indexes: Vec<(Oid, Vec<i16>)>,
-    /// It is `None` if the TOAST table is empty.
-    toast_table: Option<Oid>,
-}
 
 /// Splits `items` into parts whose pages stay cached from their announcement until their use.
 pub fn split_by_blocks<T>(items: &mut [T], get_block: impl Fn(&T) -> u32) -> impl Iterator<Item = &mut [T]> {
@@ -44,19 +34,6 @@ pub fn split_by_blocks<T>(items: &mut [T], get_block: impl Fn(&T) -> u32) -> imp
 pub fn format_tid_condition(tids: impl Iterator<Item = Tid>) -> String {
     let list = tids.format_with(",", |(block, offset), write| write(&format_args!("\"({block},{offset})\"")));
     format!("ctid = ANY ('{{{list}}}')")
-}
-
-async fn load_storage(session: &Session, table: Oid) -> SqlResult<Rc<TableStorage>> {
-    if let Some(storage) = session.storage_cache.borrow().get(&table) {
-        return Ok(storage.clone());
-    }
-    let query = "SELECT json_build_object( \
-        'indexes', ARRAY(SELECT json_build_array(indexrelid::int8, (indkey::int2[])[:indnkeyatts - 1]) \
-            FROM pg_index WHERE indrelid = $1), \
-        'toast_table', (SELECT reltoastrelid::int8 FROM pg_class WHERE oid = $1 AND pg_relation_size(reltoastrelid) > 0))::text";
-    let storage = Rc::<TableStorage>::new(session.query_json(query, &[(&table, Type::OID)]).await?.remove(0));
-    session.storage_cache.borrow_mut().insert(table, storage.clone());
-    Ok(storage)
 }
 
 async fn send_announcement(session: &Session, setting: &str, announcement: &str) -> SqlResult<()> {
@@ -85,7 +62,7 @@ pub async fn prefetch_keys<'a>(
     let is_usable = |value: &&str| {
         value.len() <= MAX_VALUE_BYTES && !value.contains([PREFETCH_KEY_SEPARATOR, PREFETCH_VALUE_SEPARATOR])
     };
-    for (index, key_numbers) in &load_storage(session, table).await?.indexes {
+    for (index, key_numbers) in &session.load_storage(table).await?.indexes {
         let find_position = |number| column_numbers.iter().position(|other| other == number);
         let positions = Vec::from_iter(key_numbers.iter().map_while(find_position));
         if positions.is_empty() {
@@ -119,7 +96,7 @@ pub async fn prefetch_toast_values(
 ) -> SqlResult<()> {
     let calls = column_indexes.map(|index| format!("pg_column_toast_chunk_id({})", table.columns[index].quoted_name));
     let calls = Vec::from_iter(calls).join(", ");
-    let Some(toast_table) = load_storage(session, table.oid).await?.toast_table.filter(|_| !calls.is_empty()) else {
+    let Some(toast_table) = session.load_storage(table.oid).await?.toast_table.filter(|_| !calls.is_empty()) else {
         return Ok(());
     };
     let condition = format_tid_condition(tids);

@@ -7,11 +7,10 @@ use branchline_jobs::Snapshot;
 use branchline_postgres_format::Oid;
 use branchline_types::{Error, Lsn, Result};
 use foldhash::{HashMap, HashSet};
+use serde::Deserialize;
 use serde::de::DeserializeOwned;
 use tokio_postgres::Client;
 use tokio_postgres::types::{ToSql, Type};
-
-use crate::prefetch::TableStorage;
 
 /// A row's values, in the order of its table's `columns`.
 pub type Row = Vec<Option<String>>;
@@ -73,10 +72,18 @@ impl From<SqlError> for Error {
 
 pub type SqlResult<T> = Result<T, SqlError>;
 
+#[derive(Deserialize)]
+pub struct TableStorage {
+    /// Each index's OID and key columns. An expression has the number 0.
+    pub indexes: Vec<(Oid, Vec<i16>)>,
+    /// It is `None` if the TOAST table is empty.
+    pub toast_table: Option<Oid>,
+}
+
 pub struct Session {
     pub client: Client,
     pub database_name: String,
-    pub storage_cache: RefCell<HashMap<Oid, Rc<TableStorage>>>,
+    storage_cache: RefCell<HashMap<Oid, Rc<TableStorage>>>,
     prepared_owners: RefCell<HashSet<Oid>>,
 }
 
@@ -134,6 +141,20 @@ impl Session {
     pub async fn flush_wal(&self) -> SqlResult<Lsn> {
         let query = "SELECT (pg_logical_emit_message(false, 'branchline.flush', '', true) - '0/0')::text";
         Ok(Lsn(self.query_json(query, &[]).await?[0]))
+    }
+
+    /// The result is cached for the whole session, so it is only a hint.
+    pub async fn load_storage(&self, table: Oid) -> SqlResult<Rc<TableStorage>> {
+        if let Some(storage) = self.storage_cache.borrow().get(&table) {
+            return Ok(storage.clone());
+        }
+        let query = "SELECT json_build_object( \
+            'indexes', ARRAY(SELECT json_build_array(indexrelid::int8, (indkey::int2[])[:indnkeyatts - 1]) \
+                FROM pg_index WHERE indrelid = $1), \
+            'toast_table', (SELECT reltoastrelid::int8 FROM pg_class WHERE oid = $1 AND pg_relation_size(reltoastrelid) > 0))::text";
+        let storage = Rc::<TableStorage>::new(self.query_json(query, &[(&table, Type::OID)]).await?.remove(0));
+        self.storage_cache.borrow_mut().insert(table, storage.clone());
+        Ok(storage)
     }
 
     /// Returns the `search_path` of a new session of `role`, which its checks can need. `pg_catalog` precedes those schemas.
