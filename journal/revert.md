@@ -62,6 +62,12 @@ likewise, which writes every row twice.
 `SET ROLE` to the table's owner was rejected, because a check function can run `RESET ROLE`. A temporary `SECURITY DEFINER` function
 cannot be left.
 
+That function has the `search_path` of the owner's new sessions, because a check's function often calls another without a schema. The application's own path is
+not in the WAL. The reversal's statements qualify each function, because `public.unnest(text[])` would match better than the built-in one.
+
+An owner without `USAGE` on the table's schema is still refused. A `GRANT` inside the transaction changes a catalog, so that the reversal could not be reverted. A statement
+that a superuser has prepared is parsed again as the owner after any invalidation. Planning as a superuser would evaluate the owner's functions.
+
 A large reversal among transactions that lock two rows is always in a deadlock. It gives way after 50 ms, and takes table locks from its third attempt.
 
 ## Keys that pass to another row
@@ -109,8 +115,8 @@ So the write alone takes 1.6–1.9 times the mistake, and reading the stored val
 executor, and with it the table's checks. A deletion maintains no index and logs no values, so its reversal is bounded by an `INSERT`, not by the mistake.
 
 **Waits.** A TID scan fetches its pages one at a time, and a temporary branch has none cached. The job now announces 512 blocks at a time through a setting, because
-`pg_prewarm` reopens all of a table's segments at each call. The archive is read with 32 requests in flight, and four threads reduce the WAL to events. Index and TOAST
-pages are still fetched singly, and reading does not overlap writing.
+`pg_prewarm` reopens all of a table's segments at each call. The archive is read with 32 requests in flight, and four threads reduce the WAL to events. [Index and TOAST
+pages](reversal-prefetch.md) followed later. Reading does not overlap writing.
 
 The tracker equals a simulated heap for 300 seeds. On a cluster, 45 further seeds of `random_reversals_match_model` gave 1,284 clean rows, 225 merged
 ones and 490 conflicts, each as its model predicts.
@@ -119,7 +125,7 @@ ones and 490 conflicts, each as its model predicts.
 
 That commit prefetches the pages, reads versions with TID scans, reads the WAL in parallel, maps the spool, caches table definitions between batches, and omits the last
 WAL pass. **These runs measure those changes together,** so the gain of each is unknown. Release builds of its parent cc4c36cb and of cf68c812 ran
-[the same script](../docs/performance.md#reversals) alternately on a quiet machine, beside 12,000 TPS. cf68c812 also has two changes to warming, 00d65c6c and 57f0dc76.
+`benchmarks/revert.sh` alternately on a quiet machine, beside 12,000 TPS. cf68c812 also has two changes to warming, 00d65c6c and 57f0dc76.
 
 |Reversal of|cc4c36cb, s|cf68c812, s|Ratio of the medians|
 |---|---|---|---|
@@ -132,6 +138,6 @@ WAL pass. **These runs measure those changes together,** so the gain of each is 
 
 Every checksum matched. The virtual CPUs waited 69 s in total for their host in the third old run, and 2–14 s in the other runs.
 
-- The first case did not gain, and its applied reversal regressed. It was not profiled. It starts seconds after the load, and its reversal also scans the WAL of the dry run's 26 s.
-  The same mistake takes 2.1–2.3 s as the last case. Next, profile the dry run, and repeat the case after `settle_storage`.
+- The first case did not gain, and its applied reversal regressed. [The later profile](reversal-prefetch.md) has the causes. It starts seconds after the load, and its reversal also scans the WAL of the dry run's 26 s.
+  The same mistake takes 2.1–2.3 s as the last case.
 - During the reversal of the large update, the writers reached 9,345–10,353 TPS before and 8,596–8,950 after, over a shorter time. During the mistake itself they reached 5,095–5,656.

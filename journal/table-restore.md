@@ -42,7 +42,7 @@ that proves it alive. Ranges are not resumed after a failover; that needs a prog
 ## Measurements
 
 A table of 181 MB with 1,000,000 rows and two indexes, with 4 jobs, alternately. The build was unoptimized, and the cluster shared a few saturated cores, so
-this shows no scaling. The target of twice the rate on 50 GB is unmeasured.
+this shows no scaling. A release build reaches [1.7–1.8 times](../docs/performance.md#reversals) their rate for 430 MB; 50 GB is unmeasured.
 
 |Method|Seconds|
 |---|---|

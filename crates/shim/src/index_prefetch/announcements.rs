@@ -13,6 +13,7 @@ use crate::backend::CurrentProcess;
 use crate::files::{limit_readahead_to_adjacent_pages, use_page_reader};
 use crate::postgres::sys::{self, RelationData};
 use crate::postgres::{allocate_text, borrow_text};
+use crate::server::get_server;
 
 /// Several requests fit in the reader's limit of pending pages, so the link does not become idle between them.
 const REQUESTS_IN_FLIGHT: usize = 4;
@@ -50,6 +51,8 @@ pub unsafe fn request_blocks(relation: *mut RelationData, blocks: &mut [u32]) ->
             missing_count += 1;
         }
     }
+    // More pages would evict each other before their use.
+    let missing_count = missing_count.min(get_server().get_statistics().capacity_pages as usize / 2);
     use_page_reader(|reader| {
         for part in blocks[..missing_count].chunks((reader.get_prefetch_limit() as usize / REQUESTS_IN_FLIGHT).max(1)) {
             reader.prefetch_pages(part.iter().map(|&block| Key::for_page(file, block)), &CurrentProcess);

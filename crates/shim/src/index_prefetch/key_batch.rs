@@ -11,8 +11,8 @@ use super::announcements::{allocate_items, parse_number, request_blocks};
 use super::buffers::{copy_page, find_root};
 use crate::postgres::sys::{self, BTScanInsertData, FormData_pg_index, RelationData};
 
-/// Bounds the table pages of one announcement, because a prefix of a unique key can have any number of entries.
-const MAX_TABLE_BLOCKS: usize = 4096;
+/// A key has an entry for each version that is not vacuumed, and a prefix of a key can have any number.
+const MAX_AVERAGE_ENTRIES_PER_KEY: usize = 8;
 
 #[derive(Clone, Copy)]
 struct Value {
@@ -175,13 +175,13 @@ pub unsafe fn prefetch_keys(index: *mut RelationData, text: &[u8]) {
         if !is_unique || !has_missing_leaves {
             return;
         }
-        let (blocks, mut block_count) = (allocate_items(MAX_TABLE_BLOCKS), 0);
+        let (blocks, mut block_count) = (allocate_items(MAX_AVERAGE_ENTRIES_PER_KEY * key_count), 0);
         batch.visit_pages(searches, 0, |search, page| {
             let tuples = batch.search_page(search, page).filter_map(|offset_number| page.get_tuple(offset_number));
             for tuple in tuples.filter(|tuple| !tuple.is_dead) {
                 for block in tuple.iterate_heap_blocks() {
                     let recent_blocks: &[u32] = &blocks[block_count.max(4) - 4..block_count];
-                    if block_count < MAX_TABLE_BLOCKS && !recent_blocks.contains(&block) {
+                    if block_count < blocks.len() && !recent_blocks.contains(&block) {
                         blocks[block_count] = block;
                         block_count += 1;
                     }
