@@ -22,7 +22,7 @@ start_networked_cluster() {
 # Arguments are the name, the size, and then those of `database create`.
 load_database() {
   "$BRANCHLINE" database create "$1" "${@:3}" &>/dev/null
-  "$BRANCHLINE" bench load --uri "$("$BRANCHLINE" uri "$1")" --size "$2" >/dev/null
+  "${CLIENT_PROGRAM:-$BRANCHLINE}" bench load --uri "$("$BRANCHLINE" uri "$1")" --size "$2" >/dev/null
 }
 
 # Uploads the layers of database $1, and lets the secondaries copy them. On a slow link that would take minutes.
