@@ -15,10 +15,10 @@ use tokio::time::timeout;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::reads::ReplicaReader;
-use super::store::Store;
+use super::store::{Branch, Store};
 use crate::payload::Encoding;
 use crate::protocol::messages::ReplicaAddress;
-use crate::request::{CallClass, CallFrame, CallId, IDLE_TIMEOUT, ReplicaRequest, Request};
+use crate::request::{CallClass, CallFrame, CallId, Fetch, IDLE_TIMEOUT, ReplicaRequest, Request};
 use crate::run_blocking;
 
 pub const MAX_RECOVERY_THREADS: usize = 4;
@@ -91,6 +91,22 @@ impl Session {
         Reply { _permit: Some(reply_permit), ..reply.await.unwrap_or_else(|error| encode_reply::<()>(Err(error))) }
     }
 
+    /// A reader has one fetch in flight, so the decoding of a backlog would otherwise add to each round trip. It uses
+    /// only an idle thread, and none for test branches.
+    fn start_readahead(&self, branch: Arc<Branch>, address: ReplicaAddress, fetch: &Fetch) {
+        if self.class == CallClass::Production
+            && let Some(range) = (ReplicaReader { branch: &branch, address: &address }).find_next_range(fetch)
+            && let Ok(permit) = self.server.reader_permits.clone().try_acquire_owned()
+        {
+            let segment_size = fetch.segment_size;
+            tokio::spawn(run_blocking(move || {
+                let _permit = permit;
+                ReplicaReader { branch: &branch, address: &address }.decode_ahead(range, segment_size);
+                Ok(())
+            }));
+        }
+    }
+
     async fn serve_request(&self, request: Request) -> Reply {
         let store = &self.server.store;
         match request {
@@ -131,6 +147,7 @@ impl Session {
                 if fetch.end.is_none() {
                     branch.wait_for_wal(&address, fetch.from, None).await;
                 }
+                self.start_readahead(branch, address, &fetch);
                 self.run_on_thread(address, move |reader| reader.fetch_wal(&fetch, encoding)).await
             }
             ReplicaRequest::FindCursor(scan, target) => {

@@ -13,11 +13,11 @@ use branchline_types::{BranchId, Result};
 use tokio::sync::Semaphore;
 use tokio_util::task::AbortOnDropHandle;
 
+use super::Config;
 use super::archiver::archive_wal;
 use super::redundancy::{RedundancyMonitor, complete_local_replica};
 use super::segment::SEGMENT_BYTES;
 use super::store::{Branch, Store};
-use super::{Config, decoded::DecodedWal};
 use crate::clock::BootTime;
 use crate::protocol::messages::ReplicaAddress;
 use crate::{LogClient, run_blocking};
@@ -156,7 +156,7 @@ struct Maintainer {
 
 impl Maintainer {
     fn run_tick(&mut self, now: BootTime, archive_interval: Duration) {
-        *self.branch.decoded.lock() = DecodedWal::default();
+        self.branch.decoded.clear_batches();
         self.job.take_if(|job| job.is_finished());
         let Some(log) = self.client.get_logs().get_record(&self.id) else {
             return self.start_job(

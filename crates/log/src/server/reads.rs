@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use branchline_metadata::records::LogCursor;
-use branchline_postgres_format::Xid;
+use branchline_postgres_format::{SegmentSize, Xid};
 use branchline_types::{Error, Lsn, Result};
 
 use super::connection::check_chunk;
@@ -76,14 +76,33 @@ impl ReplicaReader<'_> {
         Ok(Fetched::Wal { bytes, ends_at_boundary })
     }
 
+    fn load_batch(&self, range: Range<Lsn>, segment_size: SegmentSize) -> Result<RecordBatch> {
+        let decode_wal = || RecordBatch::decode_wal(&self.branch.read_wal(self.address, range.clone())?, segment_size);
+        self.branch.decoded.load_batch(range.clone(), decode_wal)
+    }
+
+    /// Returns the range that the successor of `fetch` will decode, if the replica already has all of it.
+    pub fn find_next_range(&self, fetch: &Fetch) -> Option<Range<Lsn>> {
+        let readable_lsn = self.branch.lock_replica(self.address).get_readable_lsn(fetch.end);
+        if fetch.shards.is_empty() || readable_lsn.0.saturating_sub(fetch.from.0) <= 2 * TARGET_REPLY_BYTES {
+            return None;
+        }
+        let start = self.find_boundary(fetch.from, TARGET_REPLY_BYTES, readable_lsn);
+        let end = self.find_boundary(start, TARGET_REPLY_BYTES, readable_lsn);
+        (end < readable_lsn && end - start <= MAX_REPLY_BYTES).then_some(start..end)
+    }
+
+    pub fn decode_ahead(&self, range: Range<Lsn>, segment_size: SegmentSize) {
+        // The fetch of `range` reports a failure.
+        drop(self.load_batch(range, segment_size));
+    }
+
     /// Returns `None` if the batches would reach `MAX_ROUTED_BYTES`.
     fn route_records(&self, fetch: &Fetch, boundary: Lsn, encoding: Encoding) -> Result<Option<RoutedRecords>> {
         let mut router = RecordRouter::new(&fetch.shards, MAX_ROUTED_BYTES);
         let mut lsn = fetch.from;
         while lsn < boundary {
-            let decode_wal =
-                || RecordBatch::decode_wal(&self.branch.read_wal(self.address, lsn..boundary)?, fetch.segment_size);
-            let batch = self.branch.decoded.lock().load_batch(lsn, decode_wal)?;
+            let batch = self.load_batch(lsn..boundary, fetch.segment_size)?;
             router.route_records(&batch, lsn)?;
             lsn = batch.end_lsn;
         }

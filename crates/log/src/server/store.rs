@@ -35,7 +35,7 @@ pub struct Branch {
     pub replicas: Mutex<BranchReplicas<Location>>,
     /// Locked before `replicas`.
     waiting_readers: Mutex<Vec<WaitingReader>>,
-    pub decoded: Mutex<DecodedWal>,
+    pub decoded: DecodedWal,
     /// WAL below this LSN is archived as soon as it is readable.
     pub requested_archive_lsn: AtomicU64,
 }
@@ -132,7 +132,7 @@ impl Store {
         let branch = Arc::new(Branch {
             replicas,
             waiting_readers: Mutex::default(),
-            decoded: Mutex::default(),
+            decoded: DecodedWal::default(),
             requested_archive_lsn: AtomicU64::new(0),
         });
         self.branches.write().entry(id).or_insert(branch).clone()
