@@ -8,7 +8,7 @@ use futures::future::try_join_all;
 
 use super::cleaner::select_needed_deletions;
 use super::run_writer::MIN_LAYER_FRACTION;
-use super::{Job, Rewriter, RunCursor, RunPlan, RunWriter, Source};
+use super::{Job, JobKind, Rewriter, RunCursor, RunPlan, RunWriter, Source};
 use crate::block_copies::has_duplicated_keys;
 use crate::deletions::DeletionSet;
 use crate::format::directory::Directory;
@@ -92,7 +92,11 @@ impl<'a> Merge<'a> {
     fn find_reusable_layers(&self, input_index: usize) -> Result<BTreeSet<u32>> {
         let (run, directory) = self.inputs[input_index];
         let is_cleaning = run.descriptor.start_lsn < self.retention.horizon;
-        let min_layer_bytes = self.job.branch.get_tuning().layer_bytes / MIN_LAYER_FRACTION;
+        let min_layer_bytes = match self.job.kind {
+            // Each run of a bulk load ends with one short layer, and the load would wait for their reads one by one.
+            JobKind::Foreground => 0,
+            _ => self.job.branch.get_tuning().layer_bytes / MIN_LAYER_FRACTION,
+        };
         let mut indexes: BTreeSet<_> =
             run.find_partitions(directory, self.keys).map(|partition| partition.layer_index).collect();
         indexes.retain(|&index| {
