@@ -55,3 +55,19 @@ Three faults appeared on the way:
 Merging around damage also removed a protection. The failing merge had kept the state at the run's start, which a rebuild reads, while the repair's
 record kept only the WAL. A repair that outlasted the retention and was then restarted lost the layer for good. A shard now does not advance
 a branch's horizon while that record is pending (`repair_that_outlasts_the_retention_rebuilds_the_layer`).
+
+## The state that ingest reads
+
+At 32 GB, one lost layer failed every read of a new table. A repetition that printed the errors showed two causes:
+
+- The benchmark's session first needed `pg_aggregate` after the loss, and the layer held that catalog page. It now loads its catalogs earlier.
+- A fold had put the shard's whole state into one layer, including the copies of every 64 MB, so the restarted ingest stopped.
+
+|Option|Verdict|
+|---|---|
+|Copy the state more often|Rejected: an idle branch has no LSN for a copy, and the horizon passes the last one|
+|A layer of its own for the state|Rejected: its loss has the same effect, and each flush gets another object|
+|Continue ingest without the state|Rejected: the relation sizes decide which changes are stored|
+|**Append the state's last blocks to the index copy**|Chosen. It needs no new object or directory format, and a read uses it only after a failure|
+
+The tests are `last_versions_of_duplicated_keys_survive_the_loss_of_all_layers` and `lost_layer_with_the_ingest_state_stops_no_ingest`.

@@ -49,3 +49,10 @@ process paused for 60 s. Catching up was not measured.
 A file copy does not use the spool, so its shard stopped, and the branch's writer got the floor of 4 MB/s. A slower writer cannot help that shard. A page server now reports
 whether its probe of the store fails, and a stalled shard then allows 96 MB/s, like a stalled archive. A full spool still imposes the floor. The test is
 `file_copy_during_object_store_outage_does_not_throttle_transactions`.
+
+That test failed at times with "the ingest has not stopped". It had three races:
+
+- It began to write once the copy's directory existed, but the WAL record follows the last file, 0.1–1.0 s later in 12 runs. A record after the first 72 of its
+  200 MB leaves less than the 128 MB of lag at which a limit starts. It now waits until `pg_waldump` shows the record.
+- In 3 other runs no record came within 15 s. The outage had probably stopped the preparatory copy's ingest, for which the second copy's reads wait. The test now runs `gc` before the outage.
+- By reading: if the shard ingested its last few kilobytes inside the rate's window, that counted as progress and imposed the floor. Under 64 kB now counts as a stall.

@@ -21,3 +21,9 @@ Neither the rate at size nor the effect on reads has been measured.
   would have come without a warning. Both copies of a manifest and its snapshot are now read with the object ID 0, and index copies with their own IDs.
 
 **Tests.** `reproductions/storage/scrub.py`.
+
+## Moves and splits during `verify`
+
+`verify` failed twice at 4 TB because a shard moved: its 30 s of retries counted from a step's start, so a longer step got none. They now count from
+the first failure in each generation of the shard, for at most 16 generations. After a split, both halves continue from the step's cursor, and
+so read their shared layers twice. The test is `verify_continues_after_a_split_and_a_restart`.

@@ -12,7 +12,15 @@ from benchmarks.storage.support import (
     sum_metrics,
     time_command,
 )
-from reproductions.harness import CaseContext, assert_equal, open_connection, run_query, run_statement, start_thread
+from reproductions.harness import (
+    CaseContext,
+    Cluster,
+    assert_equal,
+    open_connection,
+    run_query,
+    run_statement,
+    start_thread,
+)
 from reproductions.support.nodes import pause_processes
 
 WAL_MB = int(os.environ.get("WAL_MB", "4096"))
@@ -81,6 +89,15 @@ class Writer:
         return start_seconds
 
 
+def wait_for_last_upload(cluster: Cluster) -> float:
+    """Return the page servers' written bytes once they have been constant for longer than cleanup's interval."""
+    samples = [sum_metrics(cluster)["object_written_bytes"]]
+    while len(samples) < 8 or samples[-8] != samples[-1]:
+        time.sleep(1)
+        samples.append(sum_metrics(cluster)["object_written_bytes"])
+    return samples[-1]
+
+
 def measure_ingest(writer: Writer, label: str, statement: str, megabytes_per_second: int) -> None:
     start_metrics, start_megabytes = sum_metrics(writer.cluster), writer.get_wal_megabytes()
     rate = writer.write_wal(statement, megabytes_per_second, WAL_MB / megabytes_per_second)
@@ -88,6 +105,9 @@ def measure_ingest(writer: Writer, label: str, statement: str, megabytes_per_sec
         subtract_metrics(writer.cluster, start_metrics),
         writer.get_wal_megabytes() - start_megabytes,
     )
+    branch_start_seconds = writer.verify_rows()
+    # Otherwise the result depends on how far the running merges are when the writer stops.
+    written_bytes = wait_for_last_upload(writer.cluster) - start_metrics["object_written_bytes"]
     print_measures(
         f"{label} at {megabytes_per_second} MB/s",
         mb_per_second=rate,
@@ -96,9 +116,10 @@ def measure_ingest(writer: Writer, label: str, statement: str, megabytes_per_sec
             for name in ("backpressure_seconds", "backpressure_waits", "compaction_waits", "flushes", "merges")
         },
         layer_bytes_per_wal_byte=metrics["object_written_bytes"] / MEGABYTE / wal_megabytes,
+        final_layer_bytes_per_wal_byte=written_bytes / MEGABYTE / wal_megabytes,
         page_server_seconds_per_gb=metrics["page-server"] * 1024 / wal_megabytes,
         log_server_seconds_per_gb=metrics["log-server"] * 1024 / wal_megabytes,
-        branch_start_seconds=writer.verify_rows(),
+        branch_start_seconds=branch_start_seconds,
     )
 
 
