@@ -132,7 +132,9 @@ So a read costs at least 0.25 ms more, plus the replay of the WAL that arrives w
 |A replica never asked for huge pages|No such line in its log; page faults in replay and in each login|It asks as a primary does|
 |Busy readers lowered replay's priority with their own|Nice 8 for the startup process|Replay keeps the postmaster's value|
 
-The changes were timed together, because one build took longer than the machine stayed steady. [The result](../docs/performance.md#read-replicas) therefore has no gain for each.
+The changes were timed only together. On a quiet machine, the added p50 fell from 2.2-2.6 ms to 1.2-1.3 ms, and four replicas went from 3,400-5,800 reads a second to
+[11,000-12,700](../docs/performance.md#read-replicas). Those were separate runs, and the later one also had the warm-up and the spare host, so not all of that gain is the code's.
+Four replicas reach 0.44-0.63 of stale standbys, against the limit of 0.7, and one replica only 0.36-0.39.
 
 `check_pipelined_reads` guards the first change. With `FIONREAD` after the wait instead of before it, it found a stale read within 30 commits, in both of two runs.
 `TCP_INFO`'s count of received bytes would need no bookkeeping, but a kernel that reports a constant there would make reads stale.
@@ -153,6 +155,7 @@ the backlog is empty would leave a replica with several cores idle for each roun
 - A report that keeps a pin on a page that the primary prunes is cancelled, as on a stock standby.
 - Sequences could be read if the read index carried their positions. `pg_dump` gets the logged position, which a crash would also leave.
 - A replica with an archiver reserves no timeline, so its promotion is an ordinary start. A replica's host keeps no local versions for restores.
+- The worst second through a replica's loss is 60-75%, and was not profiled. The other three then run at 80% load, and take 24 logins. With 10 MB and 6,000 TPS, one run had 99%.
 - The walreceiver and its reply take about a tenth of a core, and two of a request's seven wakeups would go if the startup process read the pushed WAL from shared memory.
 - The walreceiver creates two files for each 1 MB segment, in the path of waiting requests.
 - The feed checks each record's CRC, as replay does again, and hashes each block reference.
