@@ -136,6 +136,9 @@ The changes were timed only together. On a quiet machine, the added p50 fell fro
 [11,000-12,700](../docs/performance.md#read-replicas). Those were separate runs, and the later one also had the warm-up and the spare host, so not all of that gain is the code's.
 Four replicas reach 0.44-0.63 of stale standbys, against the limit of 0.7, and one replica only 0.36-0.39.
 
+Alternating both release builds on the shared machine, with one warm replica and 6,000 write TPS, gave a less clear result. Peak reads were 1,542, 2,566 and 2,240 before, and 2,936,
+2,584 and 4,506 after, but the writers reached only 3,300 TPS in that last run. At 2,000 reads a second, which nearly fills the core, p50 was 5.2, 2.3 and 3.7 ms before, and 2.4, 5.1 and 2.5 ms after.
+
 `check_pipelined_reads` guards the first change. With `FIONREAD` after the wait instead of before it, it found a stale read within 30 commits, in both of two runs.
 `TCP_INFO`'s count of received bytes would need no bookkeeping, but a kernel that reports a constant there would make reads stale.
 
