@@ -216,7 +216,10 @@ fn lost_first_state_is_restored_from_the_disk_cache_of_the_secondary() {
     }
     storage.start_page_server("pages-0");
     assert_eq!(wait_until("ingest has loaded its state", || read_markers(&storage, ROOT, position.lsn, 1).ok()), [1]);
-    assert!(lost_layers.iter().all(|layer| list_layers().contains(layer)));
+    // Ingest has read the copies of its blocks, and has not waited for the repair.
+    wait_until("the layers are restored", || {
+        lost_layers.iter().all(|layer| list_layers().contains(layer)).then_some(())
+    });
 }
 
 #[test]
