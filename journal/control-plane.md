@@ -122,7 +122,7 @@ The loss of a domain and the balance were not measured, because the store never 
 |Cause|Evidence|Change|
 |---|---|---|
 |One lost page server gives most servers a storage fault. Each had its own comparison, because no two databases share all page servers, and each compared host connected to every log server|Over 100,000 connections from each machine within 20 s, mostly to log servers|16 comparisons at a time and 40 a second; a queued one whose reason has ended is skipped; 5 log servers. With the first two and the longer timeout, two machines opened 3,600 and 6,200 in 15 s|
-|Shards left every page server that was late, starting or without the store, and overloaded the rest|5,030 moves in 2 minutes. One page server had 628 shards instead of 111, and later 4,429|While the faulty ones exceed one domain by more than two, shards leave only those that have been silent for 30 s. **It ran only with six page servers**|
+|Shards left every page server that was late, starting or without the store, and overloaded the rest|5,030 moves in 2 minutes. One page server had 628 shards instead of 111, and later 4,429|While the faulty ones exceed one domain by more than two, shards leave only those whose fault has lasted 30 s. Counting only silence kept shards for ever on a page server that answered but had lost the store. **It ran only with six page servers**|
 |A node's requests to the object store have no bound, and a timeout discards its connection|3,000 unanswered SYNs on one machine. MinIO had 23,000 connections against a limit of 20,000 descriptors, and lost 25,000 SYNs a second at its accept queue|**None.** A fixed limit would also slow cold reads, and no run remained to tune an adaptive one|
 
 The first version of the pause counted only page servers that still had shards, so a fault that reached them one by one would have passed it.

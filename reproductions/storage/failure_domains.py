@@ -2,7 +2,15 @@
 
 import time
 
-from reproductions.harness import assert_equal, assert_true, define_case, require_equal, run_query, wait_until
+from reproductions.harness import (
+    assert_equal,
+    assert_true,
+    define_case,
+    require_condition,
+    require_equal,
+    run_query,
+    wait_until,
+)
 from reproductions.support.databases import wait_for_query
 from reproductions.support.disasters import erase_nodes_together, kill_nodes_together
 from reproductions.support.nodes import count_degraded_epochs
@@ -50,5 +58,27 @@ def check_shards_do_not_collect_on_one_page_server_during_a_widespread_fault(con
         assert_true(has_all_shards, "the shards have not left the lost page servers")
         # A controller dates the silence up to one failure timeout early. Load can only lengthen this time.
         assert_true(elapsed_seconds > 28, f"all shards moved within elapsed_seconds={elapsed_seconds:.1f}")
+    cluster.require_command("branch", "create", "shop/copy")
+    assert_equal("rows", wait_for_query(cluster.get_uri("shop/copy"), "SELECT count(*) FROM orders", 60), [(1000,)])
+
+
+@define_case(timeout_seconds=240)
+def check_shards_leave_page_servers_after_a_lasting_widespread_storage_fault(context):
+    """Trigger: four of six page servers in different domains lose the object store, but answer probes. Control: none does."""
+    cluster = context.start_cluster("--page-servers", 6, "--compute-agents", 1, "--object-latency", "none")
+    faulty_names = cluster.list_nodes("page-server")[:4]
+    proxy = cluster.start_proxy("http", "object-store-1", faulty_names)
+    uri = cluster.create_database("shop", "--shards", 6)
+    run_query(uri, "CREATE TABLE orders AS SELECT generate_series(1, 1000) AS id")
+
+    def list_shard_counts():
+        nodes = cluster.get_registered_nodes()
+        return [nodes[name]["assignment_count"] for name in faulty_names]
+
+    require_condition(any(list_shard_counts()), f"{faulty_names=} own no shard")
+    if context.should_inject_fault:
+        proxy.set_rules({"action": "status", "status": 503})
+        wait_until(lambda: not any(list_shard_counts()), 120, 1)
+        assert_equal(f"shard counts of {faulty_names=}", list_shard_counts(), [0] * 4)
     cluster.require_command("branch", "create", "shop/copy")
     assert_equal("rows", wait_for_query(cluster.get_uri("shop/copy"), "SELECT count(*) FROM orders", 60), [(1000,)])

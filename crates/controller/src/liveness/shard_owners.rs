@@ -16,14 +16,13 @@ const MAX_INDEPENDENT_LOSS_COUNT: usize = 2;
 pub struct FaultyOwner {
     pub name: NodeName,
     pub failure_domain: String,
-    /// Zero while it answers, so a shared fault of the storage moves no shard.
-    pub silence_duration: Duration,
+    pub fault_duration: Duration,
 }
 
 /// Returns those that keep their shards for now. `owners` includes those whose shards have left, or else a fault that spreads
 /// gradually would never count as widespread.
 pub fn select_retained_owners(mut owners: Vec<FaultyOwner>) -> HashSet<NodeName> {
-    owners.retain(|owner| owner.silence_duration < WIDESPREAD_FAULT_TIMEOUT);
+    owners.retain(|owner| owner.fault_duration < WIDESPREAD_FAULT_TIMEOUT);
     let count_domain_peers =
         |owner: &FaultyOwner| owners.iter().filter(|other| other.failure_domain == owner.failure_domain).count();
     let largest_domain_count = owners.iter().map(count_domain_peers).max().unwrap_or(0);
@@ -33,11 +32,11 @@ pub fn select_retained_owners(mut owners: Vec<FaultyOwner>) -> HashSet<NodeName>
 
 #[test]
 fn owners_keep_their_shards_only_during_a_recent_fault_of_several_domains() {
-    let count_retained = |domain_counts: &[usize], silence_seconds| {
+    let count_retained = |domain_counts: &[usize], fault_seconds| {
         let build_owner = |domain_index: usize, index: usize| FaultyOwner {
             name: NodeName(format!("{domain_index}-{index}")),
             failure_domain: domain_index.to_string(),
-            silence_duration: Duration::from_secs(silence_seconds),
+            fault_duration: Duration::from_secs(fault_seconds),
         };
         let domains = domain_counts.iter().enumerate();
         let owners = domains.flat_map(|(domain_index, count)| (0..*count).map(move |index| (domain_index, index)));

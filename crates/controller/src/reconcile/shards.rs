@@ -1,5 +1,6 @@
 //! Moves shards off lost and draining page servers, and evens out the rest. A move copies no data.
 
+use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Instant;
 
@@ -27,19 +28,21 @@ pub struct ShardReconciler {
     failovers: StepRunner<DatabaseId>,
     moves: StepRunner<DatabaseId>,
     last_move_at: Instant,
+    /// When this reconciler first saw the current fault of each page server that cannot serve shards.
+    fault_start_times: HashMap<NodeName, Instant>,
 }
 
 impl ShardReconciler {
     pub fn new(controller: Arc<Controller>) -> Self {
         let moves = StepRunner::new(&controller, "moving a shard", MAX_CONCURRENT_MOVES);
         let failovers = StepRunner::new(&controller, "replacing a shard's owner", MAX_CONCURRENT_MOVES);
-        Self { controller, failovers, moves, last_move_at: Instant::now() }
+        Self { controller, failovers, moves, last_move_at: Instant::now(), fault_start_times: HashMap::new() }
     }
 
     pub fn start_steps(&mut self) {
         let maps = self.controller.shard_maps.list_records(&());
         let nodes = list_page_servers(&self.controller.nodes);
-        let retained_owners = select_retained_owners(self.list_faulty_owners());
+        let retained_owners = select_retained_owners(self.track_faulty_owners());
         for current in &maps {
             if let Some(map) = evacuate_shards(current, &nodes, &retained_owners) {
                 self.publish_map(current, map);
@@ -57,13 +60,18 @@ impl ShardReconciler {
         }
     }
 
-    fn list_faulty_owners(&self) -> Vec<FaultyOwner> {
+    fn track_faulty_owners(&mut self) -> Vec<FaultyOwner> {
         let mut nodes = self.controller.nodes.list_records(&());
         nodes.retain(|node| node.role == NodeRole::PageServer && !can_serve_shards(node));
-        let faulty_owners = nodes.iter().map(|node| FaultyOwner {
-            name: node.name.clone(),
-            failure_domain: node.failure_domain.clone(),
-            silence_duration: self.controller.clock.get_silence_duration(&node.name),
+        let previous_times = std::mem::take(&mut self.fault_start_times);
+        let faulty_owners = nodes.iter().map(|node| {
+            let start_time = previous_times.get(&node.name).copied().unwrap_or_else(Instant::now);
+            self.fault_start_times.insert(node.name.clone(), start_time);
+            FaultyOwner {
+                name: node.name.clone(),
+                failure_domain: node.failure_domain.clone(),
+                fault_duration: start_time.elapsed().max(self.controller.clock.get_silence_duration(&node.name)),
+            }
         });
         faulty_owners.collect()
     }
