@@ -39,6 +39,8 @@ and `on`. Waiting only keeps workers from failing in a loop. It uses the shim's 
   address unique. A proxy hides it, so a request that has outlasted a pause also fails at its commit if its client is gone. That check
   alone would depend on the gateway and the proxy forwarding the close in time. A startup parameter would pass a proxy, but poolers refuse unknown ones.
 - That check missed a job that had sent Terminate, because the gateway forwarded no end of input after that message. It now always does.
+- A swap's replacement receives requests before it loads the jobs' state, and that load counted as a pause. A client that had sent Terminate after
+  its statement lost the commit. The first loaded state is now no pause.
 
 ## Jobs behind a proxy
 

@@ -1,6 +1,7 @@
 """A request runs at most once, and its client learns the true outcome."""
 
 import contextlib
+import itertools
 import signal
 import socket
 import subprocess
@@ -41,6 +42,7 @@ from reproductions.support.wire import (
     WireClient,
     encode_bind,
     encode_execute,
+    encode_message,
     encode_parse,
     encode_query,
     encode_statement,
@@ -177,6 +179,35 @@ def check_half_closed_client_gets_responses(context):
     if context.should_inject_fault:
         client.socket.shutdown(socket.SHUT_WR)
     assert_equal("responses", client.receive_responses(), ["D:1", "C:SELECT 1", "Z:I"])
+
+
+@define_case(timeout_seconds=240)
+def check_statement_before_terminate_commits_during_swaps(context):
+    """Clients send a statement, Terminate and the end of input together. The jobs were paused and resumed earlier.
+
+    Trigger: swaps run meanwhile. Control: none does.
+    """
+    database = Database(context, "CREATE TABLE orders (id int)", cluster_flags=FAST_STORAGE_FLAGS)
+    for state in ("off", "on"):
+        database.cluster.require_command("branch", "update", "shop", "--scheduled-jobs", state)
+    swaps = start_thread(lambda: [database.require_swap() for _ in range(5)])
+
+    def insert_order():
+        with contextlib.closing(WireClient(database.writes_uri, timeout_seconds=60)) as client:
+            client.send_messages(encode_query("INSERT INTO orders SELECT 1 FROM pg_sleep(0.05)") + encode_message(b"X"))
+            client.socket.shutdown(socket.SHUT_WR)
+            responses = client.receive_responses()
+            assert_equal(f"responses with last_error={client.last_error!r}", responses, ["C:INSERT 0 1", "Z:I"])
+
+    def insert_orders():
+        for order_count in itertools.count(1):
+            insert_order()
+            if swaps.done():
+                return order_count
+
+    order_count = sum(future.result() for future in [start_thread(insert_orders) for _ in range(4)])
+    swaps.result()
+    assert_equal("row count", run_query(database.writes_uri, "SELECT count(*) FROM orders"), [(order_count,)])
 
 
 def insert_order_across_crash(context, database, agents, order_id):

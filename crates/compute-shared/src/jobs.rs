@@ -55,6 +55,8 @@ struct AdmissionSlot {
 pub(crate) struct JobState {
     /// An admission with a lower version precedes a pause.
     min_version: AtomicU64,
+    /// The first value of `min_version`, which is the branch's earlier state and not a pause.
+    initial_min_version: AtomicU64,
     /// The number of `admissions` that have ever been used.
     admission_count: AtomicUsize,
     admissions: [AdmissionSlot; MAX_ADMISSION_COUNT],
@@ -65,7 +67,16 @@ pub(crate) struct JobState {
 
 impl SharedServer {
     pub(crate) fn revoke_job_admissions(&self, jobs: ScheduledJobs) {
-        self.get_header().jobs.min_version.fetch_max(jobs.version + u64::from(!jobs.is_enabled), SeqCst);
+        let JobState { min_version, initial_min_version, .. } = &self.get_header().jobs;
+        let version = jobs.version + u64::from(!jobs.is_enabled);
+        _ = initial_min_version.compare_exchange(0, version, SeqCst, SeqCst);
+        min_version.fetch_max(version, SeqCst);
+    }
+
+    /// Tells whether the jobs have been paused since `get_min_job_version` returned `version`. That is zero for a request that
+    /// a swap's replacement receives before its promotion.
+    pub fn has_job_pause_since(&self, version: u64) -> bool {
+        self.get_min_job_version() > version.max(self.get_header().jobs.initial_min_version.load(SeqCst))
     }
 
     /// Tells whether the jobs have been paused at or after `version`. A signal handler may call it.

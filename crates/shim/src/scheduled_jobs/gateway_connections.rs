@@ -76,8 +76,8 @@ pub fn record_input() {
 /// A proxy can hide a job's address, but the pause has then closed its connection. So a request that has outlasted both a
 /// pause and its client does not commit.
 pub fn check_abandoned_request() {
-    let is_revoked = get_server().is_job_admission_revoked(INPUT_VERSION.load(Relaxed));
-    let Some(socket) = find_client_socket().filter(|_| is_revoked) else { return };
+    let has_pause = get_server().has_job_pause_since(INPUT_VERSION.load(Relaxed));
+    let Some(socket) = find_client_socket().filter(|_| has_pause) else { return };
     let mut descriptor = libc::pollfd { fd: socket, events: libc::POLLRDHUP, revents: 0 };
     // SAFETY: the structure outlives the call.
     if unsafe { libc::poll(&mut descriptor, 1, 0) } > 0 {
