@@ -8,11 +8,12 @@ use serde::de::DeserializeOwned;
 use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio_postgres::Client;
 
+/// The log settings repeat `SERVER_SETTINGS`, which `ALTER DATABASE` and `ALTER ROLE` override.
 const SETTINGS: &str = "SET search_path = pg_catalog, pg_temp; SET client_encoding = UTF8; SET timezone = UTC; \
     SET row_security = off; SET session_replication_role = replica; SET allow_system_table_mods = on; \
     SET lock_timeout = 0; SET default_tablespace = ''; SET work_mem = '64MB'; SET maintenance_work_mem = '256MB'; \
     SET vacuum_cost_delay = 0; SET enable_tidscan = on; SET application_name = 'branchline masking'; \
-    SET client_connection_check_interval = '1s'";
+    SET client_connection_check_interval = '1s'; SET log_min_messages = fatal; SET log_error_verbosity = terse";
 
 pub struct SessionPool<'a> {
     context: &'a JobContext,

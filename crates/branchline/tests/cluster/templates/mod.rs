@@ -146,6 +146,7 @@ async fn template_is_refused_created_refreshed_and_deleted() {
     let cluster = TestCluster::start().await;
     cluster.create_database("shop", &["--retention", "2s"]).await;
     cluster.run_sql("shop", SCHEMA).await;
+    cluster.run_sql("shop", "ALTER DATABASE postgres SET log_min_messages = warning").await;
     let rules = write_rules(&cluster, "shop").await;
     check_refusals(&cluster, &rules).await;
     cluster.run_json(&["template", "create", "shop/masked", "--rules", &rules]).await;
