@@ -88,6 +88,10 @@ heap proves nothing about its indexes: after `DELETE` and `VACUUM` the heap is e
 are rebuilt. The price is a read of every kept table, and a copy of each one that has a dead row. `--keep-deleted-rows` is for
 users who trust their superusers; the marker test runs both modes.
 
+A visible TOAST chunk need not belong to a visible row. `VACUUM FULL` and `CLUSTER` copy a deleted row that an old snapshot still
+sees, and no vacuum removes its chunks afterwards. Such a table passed the scan, and a token read the value from `pg_toast`. So the
+scan also compares the number of TOAST values with the number of references.
+
 ## What the marker test showed
 
 - It reads every page with the child's own credential, for the files of both production and the child, and searches a base

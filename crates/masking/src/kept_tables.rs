@@ -11,7 +11,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use crate::catalog::Member;
 use crate::hash::WORK_SCHEMA;
 use crate::plan::TablePlan;
-use crate::session::SessionPool;
+use crate::session::{Session, SessionPool};
 
 /// The scan of a range prefetches its pages. They must still be in the cache when `get_raw_page` reads them one at a time.
 const RANGE_BLOCK_COUNT: u64 = 2048;
@@ -25,6 +25,21 @@ pub fn build_function_definitions() -> String {
     )
 }
 
+/// Returns the queries that count the values in the table's TOAST table, and the references to them in its visible rows.
+///
+/// `VACUUM FULL` and `CLUSTER` copy a deleted row that a snapshot still sees. Its TOAST chunks then stay visible forever.
+/// The condition on `ctid` rules out an index-only scan, whose values are not references.
+async fn build_toast_queries(session: &Session<'_>, oid: u32) -> Result<Vec<(String, String)>> {
+    let query = format!(
+        "SELECT json_build_array(format('SELECT count(DISTINCT chunk_id)::text FROM %s', reltoastrelid::regclass), \
+            format('SELECT (%s)::text FROM ONLY %s WHERE ctid >= ''(0,0)''', \
+                string_agg(format('count(pg_column_toast_chunk_id(%I))', attname), ' + '), oid::regclass))::text \
+        FROM pg_class JOIN pg_attribute ON attrelid = oid AND attlen = -1 AND attgenerated <> 'v' \
+        WHERE oid = {oid} AND pg_relation_size(reltoastrelid) > 0 GROUP BY oid, reltoastrelid"
+    );
+    session.query_json(&query).await
+}
+
 /// Returns whether the table or its TOAST table has a byte of any other row than the visible ones.
 async fn has_residue(pool: &SessionPool<'_>, database: &str, Member { oid, .. }: &Member) -> Result<bool> {
     let query = format!(
@@ -32,8 +47,10 @@ async fn has_residue(pool: &SessionPool<'_>, database: &str, Member { oid, .. }:
             pg_relation_size(oid) / current_setting('block_size')::int8)::text \
         FROM pg_class WHERE oid IN ({oid}, (SELECT reltoastrelid FROM pg_class WHERE oid = {oid}))"
     );
-    let relations: Vec<(String, String, u64)> = pool.open_session(Some(database)).await?.query_json(&query).await?;
-    let mut queries = Vec::new();
+    let session = pool.open_session(Some(database)).await?;
+    let relations: Vec<(String, String, u64)> = session.query_json(&query).await?;
+    let mut queries = build_toast_queries(&session, *oid).await?;
+    drop(session);
     for (name, literal, block_count) in relations {
         for start in (0..block_count).step_by(RANGE_BLOCK_COUNT as usize) {
             let end = block_count.min(start + RANGE_BLOCK_COUNT);

@@ -56,6 +56,17 @@ ROLLBACK;
 CREATE TABLE manuals (name text STORAGE EXTERNAL);
 INSERT INTO manuals VALUES ('RAWMARK_kepttoast_' || repeat('0', 7000));
 UPDATE manuals SET name = repeat('ab', 3000);
+-- Every TOAST value of this table is referenced, so it stays shared.
+CREATE TABLE licenses (name text STORAGE EXTERNAL, "Full Text" text STORAGE EXTERNAL, title text GENERATED ALWAYS AS (name));
+INSERT INTO licenses VALUES (repeat('ab', 1200), repeat('cd', 3000)), ('short', NULL);
+-- The prepared transaction makes VACUUM FULL copy the deleted row. No later vacuum removes its TOAST chunks.
+CREATE TABLE contracts (name text STORAGE EXTERNAL);
+INSERT INTO contracts VALUES ('RAWMARK_keptorphan_' || repeat('0', 7000)), (repeat('ab', 3000));
+BEGIN;
+PREPARE TRANSACTION 'horizon';
+DELETE FROM contracts WHERE length(name) > 7000;
+VACUUM FULL contracts;
+ROLLBACK PREPARED 'horizon';
 CREATE UNLOGGED TABLE sessions (token text PRIMARY KEY);
 INSERT INTO sessions VALUES ('RAWMARK_unlogged_');
 CREATE TABLE former_values (secret_value text);

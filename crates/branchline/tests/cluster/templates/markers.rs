@@ -11,9 +11,11 @@ use crate::cold_branch::run_client_program;
 use crate::harness::{TestCluster, get_text};
 
 const STORED_ORIGINS: &str = "closeddatabase deadrow droppedcolumn extendedstatistic heap index keptdeadrow \
-    keptindex keptoldvalue kepttoast largeobject missingvalue openfile prepared random statistic toast view viewindex wal";
-const KEPT_ORIGINS: [&str; 4] = ["keptdeadrow", "keptindex", "keptoldvalue", "kepttoast"];
-const CLEAN_FILES_QUERY: &str = "SELECT pg_relation_filenode('currencies'), pg_relation_filenode('coupons')";
+    keptindex keptoldvalue keptorphan kepttoast largeobject missingvalue openfile prepared random statistic toast view \
+    viewindex wal";
+const KEPT_ORIGINS: [&str; 5] = ["keptdeadrow", "keptindex", "keptoldvalue", "keptorphan", "kepttoast"];
+const CLEAN_FILES_QUERY: &str =
+    "SELECT pg_relation_filenode('currencies'), pg_relation_filenode('coupons'), pg_relation_filenode('licenses')";
 /// For each column of each table: the number of values, and for a kept column their digest.
 const SUMMARY_SCRIPT: &str = r"SELECT format('SELECT %L, count(*), count(DISTINCT %I), %s FROM %s', attname, attname,
         CASE WHEN attname LIKE 'secret%' THEN '0' ELSE format('sum(hashtext(%I::text))', attname) END, attrelid::regclass)
@@ -40,7 +42,7 @@ async fn branch_of_a_template_can_obtain_no_marker() {
     let cluster = TestCluster::start().await;
     cluster.create_database("shop", &["--shards", "1", "--set", "autovacuum=off"]).await;
     cluster.run_sql("shop", &format!("{}{}", include_str!("fixed_schema.sql"), generate_schema(seed))).await;
-    cluster.run_sql("shop", "VACUUM FREEZE currencies, coupons").await;
+    cluster.run_sql("shop", "VACUUM FREEZE currencies, coupons, contracts").await;
     let raw_xid = cluster
         .run_sql("shop", "UPDATE accounts SET row_number = 1 WHERE row_number = 1 RETURNING pg_current_xact_id()")
         .await;
