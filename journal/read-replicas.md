@@ -89,6 +89,11 @@ with missing rows. This was found by reading, from the list of Neon's bugs.
 Recording the previous record's end is not exact, because some changes do not advance a page's LSN. So the reader waits instead: no process but
 the startup process fetches beyond the last complete record. If replay needs the very buffer that is being read, the read fails after 1 s.
 
+That failure was an I/O error, 58030, and we took it for rare. Scans beside truncations with a 16 MB cache got it once in 1,578 queries, and 9 times in
+2,737 with faults. Replay need not touch the page: it can be waiting for the reader's lock or snapshot, and PostgreSQL does not process the
+cancellation during a read. Replay then stood still for the whole second. The read now ends as soon as replay has asked its transaction to end. Either way it
+is a conflict with replay, so it has SQLSTATE 40001, and gateways repeat it like the others. The case is `reader_that_blocks_replay_gets_no_io_error`.
+
 ## Replay rate
 
 [The figures](../docs/performance.md#replay-on-a-replica) differ about fourfold between a cache that holds the data and one of a sixth of it.

@@ -346,6 +346,46 @@ def check_replica_refuses_sizes_that_include_unlogged_relations(context):
     assert_equal("sizes of logged", run_statement(reader, query), run_statement(writer, query))
 
 
+@define_case(timeout_seconds=300)
+def check_reader_that_blocks_replay_gets_no_io_error(context):
+    """Replay waits for a reader's lock. Trigger: the reader then evicts a dirty page and reads it. Control: it sleeps."""
+    database, uri = start_database(context, 1)
+    run_query(database.writes_uri, "CREATE EXTENSION pg_buffercache", "CREATE TABLE items ()")
+    evict_page = "PERFORM pg_buffercache_evict_relation('counter'); SET LOCAL branchline.run_task = evict_pages;"
+
+    def connect_to_replica():
+        connection = context.open_connection(uri)
+        return connection if run_statement(connection, IDENTIFY_SERVER)[0][0] else connection.close()
+
+    def run_conflicting_request(is_in_transaction):
+        run_query(database.writes_uri, "UPDATE counter SET value = value + 1")
+        reader = wait_until(connect_to_replica, 60)
+        assert_true(reader, "no session reached the replica")
+        if is_in_transaction:
+            run_statement(reader, "BEGIN")
+        ((pid,),) = run_statement(reader, "SELECT pg_backend_pid()")
+        statement = f"""DO $$ BEGIN
+            IF pg_backend_pid() <> {pid} THEN RETURN; END IF;
+            PERFORM FROM items;
+            WHILE NOT EXISTS (SELECT FROM pg_locks WHERE NOT granted) LOOP PERFORM pg_sleep(0.001); END LOOP;
+            {evict_page if context.should_inject_fault else ""}
+            PERFORM FROM counter;
+            PERFORM pg_sleep(60);
+        END $$"""
+        request = start_thread(try_statement, reader, statement)
+        find_lock = f"SELECT 1 FROM pg_locks WHERE pid = {pid} AND relation = 'items'::regclass"
+        assert_true(wait_until(lambda: request.done() or run_query(uri, find_lock), 60), "the reader has no lock")
+        run_query(database.writes_uri, "TRUNCATE items")
+        result = request.result(90)
+        reader.close()
+        return getattr(result, "sqlstate", result)
+
+    # On a busy host, replay can cancel the reader before its read, with the same outcome.
+    for _ in range(3):
+        assert_equal("SQLSTATE in a transaction block", run_conflicting_request(True), "40001")
+        assert_equal("result of a repeatable request", run_conflicting_request(False), "DO")
+
+
 @define_case(timeout_seconds=200)
 def check_request_that_crashes_replicas_does_not_reach_the_primary(context):
     database, uri = start_database(context, 1)

@@ -516,7 +516,10 @@ declare_postgres_interface! {
         Node {}
         ObjectAccessDrop { dropflags: c_int }
         ObjectAccessPostCreate { is_internal: bool }
-        PGPROC { waitLSN: XLogRecPtr, syncRepState: c_int, xmin: TransactionId, pgxactoff: c_int, statusFlags: u8 }
+        PGPROC {
+            waitLSN: XLogRecPtr, syncRepState: c_int, xmin: TransactionId, pgxactoff: c_int, statusFlags: u8,
+            recoveryConflictPending: bool
+        }
         PQcommMethods { flush: FlushMethod, putmessage: PutMessageMethod }
         PROC_HDR { statusFlags: *mut u8 }
         ParallelIndexScanDescData {}

@@ -617,6 +617,7 @@ impl PGPROC {
     pub const xmin: Field<Self, TransactionId> = Field::new(56);
     pub const pgxactoff: Field<Self, c_int> = Field::new(64);
     pub const statusFlags: Field<Self, u8> = Field::new(148);
+    pub const recoveryConflictPending: Field<Self, bool> = Field::new(89);
 }
 
 impl PQcommMethods {

@@ -11,7 +11,7 @@ use branchline_compute_shared::Backend;
 use branchline_postgres_format::Xid;
 use branchline_types::{Error, Lsn, Result};
 
-use crate::errors::raise_storage_error;
+use crate::errors::{REPLAY_CONFLICT, raise_storage_error};
 use crate::postgres::{insert_noop_record, is_in_recovery, read_global, sys};
 use crate::server::get_server;
 
@@ -23,6 +23,13 @@ const REPLAY_POLL_INTERVAL: Duration = Duration::from_micros(100);
 pub fn get_replay_lsn() -> Lsn {
     // SAFETY: the timeline is optional.
     Lsn(unsafe { sys::GetXLogReplayRecPtr(ptr::null_mut()) })
+}
+
+/// Tells whether replay has asked this transaction to end. PostgreSQL does not process that request during a read.
+fn is_blocking_replay() -> bool {
+    let process = read_global!(MyProc);
+    // SAFETY: the structure is in shared memory.
+    !process.is_null() && unsafe { sys::PGPROC::recoveryConflictPending.read_value(process) }
 }
 
 /// Wakes the WAL writer if `wal_writer_flush_after` bytes are waiting. A bulk write would otherwise fill the WAL buffers
@@ -72,10 +79,8 @@ impl Backend for CurrentProcess {
     fn wait_for_replay(&self, lsn: Lsn) -> Result<()> {
         let deadline = Instant::now() + RECORD_REPLAY_TIMEOUT;
         while read_global!(MyBackendType) != sys::B_STARTUP && get_replay_lsn() < lsn {
-            if self.is_cancelled() || Instant::now() >= deadline {
-                return Err(Error::refused(format!(
-                    "the read replica is still replaying the record that ends at {lsn}"
-                )));
+            if self.is_cancelled() || is_blocking_replay() || Instant::now() >= deadline {
+                return Err(Error::refused(REPLAY_CONFLICT));
             }
             std::thread::sleep(REPLAY_POLL_INTERVAL);
         }

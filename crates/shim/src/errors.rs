@@ -47,6 +47,7 @@ const TRANSACTION_RESOLUTION_UNKNOWN: SqlState = SqlState::new(b"08007");
 pub const STALE_ROUTE: SqlState = SqlState::new(b"BL001");
 
 pub const SLOT_REFUSAL: &str = "cannot change a replication slot: the connection's endpoint is read-only";
+pub const REPLAY_CONFLICT: &str = "the page needs a WAL record that the read replica is still replaying";
 
 /// The routine field of the errors that Branchline causes.
 pub const ROUTINE_NAME: &CStr = c"branchline";
@@ -64,6 +65,8 @@ impl IoErrorCause {
             Some(QUERY_CANCELED)
         } else if self.error.message == SLOT_REFUSAL {
             Some(READ_ONLY_SQL_TRANSACTION)
+        } else if self.error.message == REPLAY_CONFLICT {
+            Some(SERIALIZATION_FAILURE)
         } else {
             (self.error.kind == ErrorKind::Fenced).then(|| describe_storage_error(level, &self.error).0)
         }
