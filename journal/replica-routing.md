@@ -117,3 +117,10 @@ That control follows the peak of writes. Each measurement lasted only 5 s. [The 
 - Skip a lagging replica in a failover, which saves the promotion's timeout.
 - Let a replica's host keep the local versions, so that fast restores need no separate standby.
 - Continue a `READ COMMITTED` transaction on another server after its replica's loss.
+
+## A race in the crash test
+
+`request_that_crashes_replicas_does_not_reach_the_primary` once counted one crash instead of two. A killed backend's socket closes before its postmaster gets
+`SIGCHLD`, so the gateway can log in and repeat the request on the replica that is about to shut down. That uses up the one repetition. Delaying the signal
+for 150 ms with `ptrace` gave the same failure. The test now pauses the postmaster until the backend has exited, and passes with that delay too.
+Gateways could avoid most such losses by recording a lost backend as a failure of its replica.
