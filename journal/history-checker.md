@@ -482,3 +482,45 @@ In three alternating runs on the same 4 contended cores, 204a753 reached 6,886â€
 from before replicas reached 988. The probable cause is [CPU shares](cpu-shares.md): each backend of 204a753 is an autogroup, while now
 they all share their agent's, and got 0.47 cores against the other load. No run isolated that. Compare these builds, and repeat the check at
 12,000 TPS, on an idle machine.
+
+## The check at 12,000 commits a second
+
+A model that wrote none of the code ran a release build of 8cb775a3 on 32 otherwise idle cores. No run had a violation. Each cluster had TLS,
+4 log servers, 3 page servers, 2 gateways, 2 controllers and an endpoint with 2 replicas. All but the last row had 4 compute hosts and 200 MB of loaded orders.
+
+|Run, seed|Seconds|Faults and operations|Commits|Mean, median, peak a second|Recorded reads|Branches read|
+|---|---|---|---|---|---|---|
+|12,000 offered, with a standby, 501|100|26|1,329,481|12,723, 13,000, 28,755|59,639|8|
+|The same without a standby, 503|69|17|933,157|12,734, 13,006, 29,445|41,667|7|
+|With a standby, `--link-delay 500us` and a 256 MB cache, 505|107|26|1,312,099|11,660, 12,629, 18,213|43,701|8|
+|Overload, 502: 60,000 offered by 256 writers, 48 CPU-bound clients, and 200 clients that logged in 17,326 times|47|7|300,108|5,091, 5,584, 9,286|31,215|7|
+|The history checker, 504: 160 writers and 16 of hot rows|20|5|135,967, and 17,337 of hot rows|Mean 5,677, peak 11,156|7,334|76|
+
+`bench run` offered the load, and further recorded clients added up to 1,000 commits a second. It works off a backlog at full speed, so 68 of
+the first three rows' 69 events began after a second with at least 12,000 commits. Writes never stopped for more than 3.5 s, and no login of the overload was refused.
+
+|Kind|Events of seeds 501 and 505; seeds 502 and 503 had subsets|
+|---|---|
+|Kill|A log server, a page server, a gateway, the postmaster, a replica, etcd with both controllers; all log servers and the host, with unflushed commits|
+|Pause|A log server, a page server, a gateway, the object store, the host, its agent alone, a replica's replay|
+|Erase|A log server, all page servers, the host|
+|Swap|Planned, forced, and with a kill of the old host 0.3â€“2.5 s after its start|
+|Restore|`reads` to a time and to before an XID; `writes` to a time, and back to `main` after another event|
+|Revert|With `--merge --add`, on counters that the load kept updating; another with a kill of the postmaster, and then repeated|
+
+The first four rows used an oracle that shares no code with the product, and is not in the repository. It decoded the history files of `bench run`, added the
+record of psycopg clients on endpoints and direct connections, and compared both with the rows of every branch. It checked durability, exact and
+monotonic branches, one writer, at most once, fresh reads on the primary and on replicas, routes, read-only endpoints, sequences, a session's setting, repeatable reads, and
+that a reversal removes its mistake once and keeps every other commit. Up to two targets of each run were within 3 ms of a kill, pause or resumption. In each run it
+also detected all 17 kinds of violation that were planted in a copy of the record, and `bench verify --at` passed on one branch. In a sample of the replica
+endpoint's reads, 99% ran on a replica.
+
+Its one false alarm, in a trial at a low rate, was a search of the logs for `PANIC`. A replaced server reports 08007 at that level by design.
+
+Not covered:
+
+- All disks were in memory, so an fsync cost nothing. There was no power loss, partition, full or corrupt disk, or clock fault.
+- No run had a slot, a local gateway, a template, `table restore`, `revert --batched` or a conflict of a reversal. Only the last row had cleanup.
+- One database ran at a time, for under two minutes. Faults followed each other 1.5 s after writes had resumed, and did not overlap by plan.
+- The kills during swaps and reversals came at random times, so they may have missed the handover and the reversal's commit.
+- With link delay and the small cache, the mean stayed under the offered rate: the backlog of the outages was not worked off before the end.
