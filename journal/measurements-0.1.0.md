@@ -491,3 +491,127 @@ PostgreSQL 18.6 runs in turn with it, with local fsync and 1 GB of shared buffer
 |Its control without a swap|98.0%, 84.1%, 87.6%||
 |Swap: write pause, ms|549, 549, 545||
 |Swap: dropped connections|57, 64, 36||
+
+## Later tables of 0.1.0
+
+These runs are of cb91853 or earlier. Their column "Release 0.1.0" is d60ba0d.
+
+### Restores
+
+`restore-workloads.sh` on separate machines with 8 page servers and 52 GB. 96 readers offer 5,000 reads a second, which is
+about 60% of the parent's limit. Reads are at *full speed* once they keep 90% of that rate, with at most twice their p99, for
+10 s. [The journal](restore-measurements.md) has each run, with its control.
+
+|Full speed after `restore`, s|Hot set, GB|With a [standby](../docs/standbys.md)|Without|Its link's bound|Release 0.1.0|
+|---|---|---|---|---|---|
+|Target||2|1.2 times the bound|||
+|Orders|3|2.03, 0.85, 1.06: **missed** once|||6.4, 6.3, 7.5|
+|The same as a page server is lost|3|1.29, 1.10, 0.74|5.2, 6.6, and 1.7 against a slow control|5.5|12.8|
+|Orders|16|**Missed** in five runs: 8 cores hold 3,800–5,000 reads a second||||
+|The same at 2,500 reads a second|16|1.41, 0.79, 0.67||||
+|`pgbench`|2|0.78, 0.65, 0.75|1.0, 0.7: **missed**|0.5|1.5, 1.5|
+|`pgbench`|15|1.70, 3.09, 2.25: **missed** twice||||
+|`procedures`|2|0.67, 0.71, 0.78|2.2, 2.6: **missed**|0.5|1.6, 1.8|
+|`statements`|2|3.29, 1.57: **missed** once|2.6: **missed**|0.5|1.6|
+|`sysbench`|4|0.70, 0.74, 0.71|7.5, 5.2: **missed** once|4.7|7.5, 7.8|
+
+|Order workload, 3 GB hot|Target|With a standby|Without|Release 0.1.0|
+|---|---|---|---|---|
+|First correct read, s|0.5; 1|0.78, 0.68, 0.65: **missed**|1.03, 1.07, 1.02: **missed**|4.2, 3.8, 3.8|
+|Longest pause of reads, ms|100; 300|50, 20, 27|29, 58, 113|98, 119, 139|
+|Parent's worst second, %|95|98.2, 98.0, 98.2|98.0, 96.7, 97.1|96.4, 95.5, 98.0|
+|Compute host lost: pause of writes, s||2.2 in four runs|3.3, 2.9, 4.0|3.2, 3.3|
+|Until writes hold 90%, s|3; no second stop|2.0, 2.1, 2.0, and **missed** once|4.0, 4.3, 3.9, with no second stop|7.8, 5.0|
+|Page server lost, with 1,500 reads a second of 30 GB: their worst second, %|90||97.8, 98.3, 97.8|0, 0|
+
+With 15 GB of `pgbench` hot, the parent's worst second was 89–93%, against controls of 94–96%: **missed**.
+
+With 1 GB hot and links slowed in proportion to 300 GB, full speed took 510 s without a standby. With one, reads averaged
+90–100% of their rate over the first 21 s, but held 90% in every second from the start in only one of six runs.
+
+### Steady state on separate machines
+
+13 machines with round trips of about 2 ms, and 8 cores each for the clients and the server. All links use TLS, apart from those
+of the *direct* order and sysbench clients. One path's runs differ by up to a factor of two.
+
+|Measure|[Local gateway](../docs/local-gateway.md)|Gateway on its own host|Gateway on the server's host|Direct|Peer|Local gateway over peer|Target|
+|---|---|---|---|---|---|---|---|
+|128 pipelined clients, TPS|9,427, 11,015, 10,397|7,880, 9,166, 9,694|8,581, 10,308, 9,532|10,379, 11,701, 10,533|8,196, 8,828, 7,673|1.25|1.2|
+|128 clients, one statement at a time, TPS|2,771, 4,275, 4,202|2,644, 3,099, 2,948|2,971, 3,886, 3,531|3,248, 5,688, 4,970|4,027, 4,320, 3,775|0.93|0.95, **missed**|
+|8 readers beside 4,000 TPS, reads a second|2,452, 3,997, 3,278|1,557, 1,617, 1,983|2,581, 3,515, 3,032|3,353, 4,043, 2,742|3,690, 4,233, 2,810|0.91; 0.81–0.84 in earlier series|0.9, **not reliably met**|
+|Transaction p50 at 4,000 TPS, ms|9.4, 5.5, 7.2|9.7, 10.4, 9.6|6.6, 6.5, 7.4|10.5, 5.7, 5.8|14.2, 6.1, 10.0|0.73; 1.14 in a steadier series|At most 1.15|
+|One hot row, 64 clients in autocommit, TPS|1,924, 2,234, 2,453|2,223, 2,385, 2,663|1,932, 2,266, 2,188|2,388, 2,309, 2,038|239, 271, 227|9.0|10, **missed**|
+|The same in pipelined transactions|1,395, 1,307, 1,343|2,069, 938, 1,368|1,772, 1,337, 1,408|1,128, 1,446, 1,245|167, 197, 180|7.4|10, **missed**|
+|sysbench `oltp_read_write`, TPS|370, 335, 296|299, 224, 240|378, 276, 342|480, 374, 343|363, 314, 374|0.95||
+
+The two hot-row measures predate the present release rule. With it, other such machines gave 3,300–4,100 and 3,300–3,700 TPS
+through a local gateway, without a peer beside them.
+
+### Steady state on one machine
+
+Without TLS, so the gateway [lends sockets](../docs/connections.md#socket-loans). The peer's standbys share its disk.
+
+|Measure|Gateway|Direct|Peer|Result and target|
+|---|---|---|---|---|
+|128 pipelined clients, TPS|28,603, 32,188, 34,804|32,562, 32,848, 32,523|17,823, 21,626, 19,358|1.6 times the peer|
+|128 clients, one statement at a time, TPS|26,362, 29,633, 27,721|30,033, 32,824, 25,420|16,718, 15,337, 15,576|95% of direct; target 80%|
+|8 readers beside 12,000 TPS, reads a second|30,089, 28,296, 31,987|35,501, 29,924, 32,546|46,705, 39,495, 35,878|74% of the peer. The gateway's target is the 20,600 of commit `3434293`|
+|Their p99, ms|1.66, 0.95, 0.75|1.05, 0.80, 0.72|0.76, 0.61, 0.59|That commit has 0.8|
+|Transaction p50 at 4,000 TPS, ms|1.40, 1.44, 1.30|1.39, 1.32, 1.21|1.86, 1.78, 1.52|0.8 times the peer|
+|sysbench, with everything on five cores, TPS|1,555, 1,624, 1,407|1,788, 1,874, 1,446|1,676, 1,834, 1,510|91% of the peer; target 90%|
+|Ascending index scan of 255,000 rows with a cache of 1/8, ms|385, 358, 484|460, 382, 574|219, 199, 267||
+|Descending index scan, ms|402, 343, 482|553, 454, 543|179, 156, 188|1.0 times the ascending one; target 2|
+|Index scan in random heap order, ms|1,990, 1,900, 2,366|1,992, 1,821, 2,456|966, 843, 1,068|5.1 times; target 2, **missed**|
+
+Direct readers **miss** their target of 1.2 times Neon, whose 31,700–35,800 reads a second are from an earlier, separate run.
+
+With TLS (`TLS=1`) the gateway forwards every message. On one saturated 8-core machine it then reached 0.9 times the peer with pipelined
+clients, 0.5 with one statement at a time, 0.6 with sysbench and 0.1 with readers. [The journal](socket-loans.md) has those runs.
+
+### Index scans
+
+On direct connections, on one machine with 8 cores, with a cache of 1/8 of the data. The operating system's cache serves stock
+PostgreSQL's misses. The last column uses `cluster up --link-delay 4ms`. Times are in ms.
+
+|Whole table of 255,000 rows, `MEASURES=index_scans benchmarks/full-speed.sh`|Branchline|Peer|Branchline, 4 ms round trip|
+|---|---|---|---|
+|Ascending|423, 490, 454|257, 275, 235|1,394, 1,145, 1,099|
+|Descending|452, 470, 565|247, 219, 272|2,500, 2,037, 2,140|
+|Random heap order|2,059, 1,964, 2,444|959, 1,308, 1,434|4,756, 3,831, 3,712|
+
+The target is twice the ascending scan. The random scan **misses** it, because it fetches each page about six times.
+
+|Median at random keys, `benchmarks/index-scans.sh`|Branchline|Stock|Branchline, 4 ms round trip|
+|---|---|---|---|
+|Point read|0.42, 0.52, 0.47|0.16, 0.17, 0.15|20, 14, 15|
+|Random heap order, `LIMIT 10`|1.0, 1.2, 1.1|0.29, 0.29, 0.22|36, 29, 30|
+|The same, `LIMIT 1000`|13, 13, 11|6.3, 5.4, 6.2|80, 66, 68|
+|List of 100 keys|5.5, 6.1, 4.8|1.5, 1.5, 1.6|97, 70, 76|
+|Nested loop over 50 customers|20, 22, 14|3.1, 3.5, 2.6|579, 394, 411|
+
+[The journal](index-prefetch.md) has more queries, and what each part of the [prefetch](../docs/shim.md#index-scans) gains.
+
+### One hot row
+
+`MEASURES=hot_row benchmarks/full-speed.sh` on one machine, with 64 clients and 4 ms round trips on every link, also the peer's.
+
+|Transactions a second|Gateway|Direct|Peer|
+|---|---|---|---|
+|Autocommit|4,100, 4,211, 4,116|5,825, 6,071, 5,818|161, 165, 152|
+|Pipelined|3,699, 3,763, 3,661|5,506, 5,669, 5,425|161, 157, 160|
+
+The target is 10 times the peer. The gateway reaches 23–26 times.
+Beside the saturated row, readers of any table lose about half of their rate, and 70–85% without link delay (`early-release.sh`).
+Orders are unaffected. [The journal](early-lock-release.md) has the other runs.
+
+### Large counts
+
+On one machine, with test builds beside other heavy work, unless a row says otherwise.
+
+|Script|Measure|Result|
+|---|---|---|
+|`branch-starts.sh --write-rate 2000`, on 6 cores of two idle virtual machines|Production's worst second while 200 branches start|97.0, 95.4 and 95.3% on one; 88.1, 93.3 and 95.3% on the other; controls 95.7–98.5%. The target of 95% is **missed in two of six runs**|
+||Median restore meanwhile|0.26–0.71 s, or 1.1–1.9x its usual time|
+|`swap-series.sh`, on an idle virtual machine with 8 cores|Failures in 1,000 consecutive swaps|0, in 272 s|
+|`large-counts.sh`|Restore after a transaction with 1,000,000 subtransactions|0.6 s|
+|`many-backends.sh`|A page server's memory while 2,000 backends read|1.1 GB|
