@@ -112,4 +112,11 @@ Three alternating runs of 5 s on one idle 32-core machine, with 300 MB of orders
 |One client|1,133, 1,139, 1,251|1,142, 1,265, 1,197|
 
 Only the third row is clearly worse. We expected new work in the shim for each statement, but on 16 cores it took 4.8% of the samples against 4.7%, at equal
-rates. The cores were idle for 25% instead of 22%, which points to the scheduler and the [backends' nice values](cpu-shares.md). That was not isolated.
+rates. The cores were idle for 25% instead of 22%, which pointed to the scheduler. We then suspected the backends' nice values, but the cause is the
+weight of their [one session](cpu-shares.md#beside-other-programs). On the idle machine, 9d1ff34a ran that row three times in turn for each nice value of the agents' autogroups:
+
+|Nice value|TPS|
+|---|---|
+|0, the default|24,836, 26,180, 25,899|
+|−10|30,412, 31,823, 31,329|
+|−19|33,085, 32,334, 30,172|

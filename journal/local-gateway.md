@@ -53,7 +53,7 @@ A swap's calls take one more hop, but that did not show. At 3,000 TPS, with ever
 The two compute hosts differed in speed, so the last two swaps of each path went in the opposite direction. With an attached local gateway stopped by
 SIGSTOP, a swap without traffic held connections for 16 ms.
 
-The later series in [performance.md](../docs/performance.md#steady-state) has early lock release, and was noisier.
+The later series in [performance.md](measurements-0.1.0.md#steady-state-on-separate-machines) has early lock release, and was noisier.
 
 ## What remains
 
