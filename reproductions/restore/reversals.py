@@ -207,6 +207,57 @@ def check_checks_run_with_search_path_of_their_owner(context):
         assert_equal(f"totals after {statement}", shop.run_writes(COUNT_TOTALS), [(10, 2)])
 
 
+@define_case(timeout_seconds=400)
+def check_reversal_does_not_change_generated_values(context):
+    """Trigger: a generated column's function resolves a name with the session's `search_path`. Control: it has its own."""
+    set_path = "SET search_path = tenant, public"
+    shop = create_shop(
+        context,
+        2,
+        "CREATE SCHEMA tenant; CREATE FUNCTION tenant.get_rate() RETURNS int RETURN 2",
+        "CREATE FUNCTION public.get_rate() RETURNS int RETURN 100",
+        "CREATE FUNCTION scale_total(int) RETURNS int IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN $1 * get_rate(); END'",
+        f"{set_path}; ALTER TABLE orders ADD scaled int GENERATED ALWAYS AS (scale_total(total)) STORED",
+    )
+    merge_flags = "--merge", "--keep=public.orders.id"
+    for statement, flags, row_count in [
+        ("UPDATE orders SET total = 0", (), 2),
+        ("UPDATE orders SET total = 0", merge_flags, 2),
+        ("TRUNCATE orders", (), 3),
+        ("DROP TABLE orders", (), 3),
+    ]:
+        shop.run_writes("ALTER FUNCTION scale_total RESET ALL")
+        xid = commit_mistake(context, shop, f"{set_path}; {statement}")
+        if statement == "TRUNCATE orders":
+            shop.run_writes(set_path, "INSERT INTO orders DEFAULT VALUES")
+        if context.should_inject_fault:
+            result, _ = run_reversal(shop, [xid], "--apply", *flags)
+            is_refused = result.exit_code == REFUSED_EXIT_CODE and "generated column" in result.error["message"]
+            assert_true(is_refused, f"{statement=} {flags=}: {result}")
+        shop.run_writes(f"ALTER FUNCTION scale_total {set_path}")
+        result, _ = run_reversal(shop, [xid], "--apply", *flags)
+        assert_equal(
+            f"rows after {result}", shop.run_writes("SELECT total, scaled FROM orders"), [(10, 20)] * row_count
+        )
+
+
+@define_case(timeout_seconds=180)
+def check_text_search_configuration_is_reverted(context):
+    """Trigger: the value names a configuration in the owner's `search_path`. Control: it names a built-in one."""
+    name = "shop_english" if context.should_inject_fault else "english"
+    shop = create_shop(
+        context,
+        2,
+        "CREATE TEXT SEARCH CONFIGURATION shop_english (COPY = english)",
+        f"ALTER TABLE orders ADD language regconfig DEFAULT '{name}', ADD languages regconfig[] DEFAULT '{{{name}}}'",
+        "UPDATE orders SET language = NULL WHERE id = 2",
+    )
+    xid = commit_mistake(context, shop, "DELETE FROM orders")
+    assert_equal("counts", sum_rows(run_reversal(shop, [xid], "--apply")[0], "clean"), [2])
+    rows = shop.run_writes("SELECT language::text, languages::text[] FROM orders ORDER BY id")
+    assert_equal("rows", rows, [(name, [name]), (None, [name])])
+
+
 @define_case(timeout_seconds=180)
 def check_write_during_reversal_is_a_conflict(context):
     """Trigger: a row gets an update to equal values after the reversal has read the WAL. Control: it is only locked."""

@@ -181,7 +181,9 @@ impl Session {
         let (role, body): (&str, &str) = (row.get(0), row.get(1));
         let statements = format!(
             "CREATE FUNCTION pg_temp.run_as_{owner}(text, text[]) RETURNS SETOF text[] LANGUAGE plpgsql SECURITY DEFINER \
-            SET search_path FROM CURRENT AS {body}; ALTER FUNCTION pg_temp.run_as_{owner} OWNER TO {role}"
+            SET search_path FROM CURRENT AS {body}; ALTER FUNCTION pg_temp.run_as_{owner} OWNER TO {role}; \
+            CREATE FUNCTION pg_temp.format_as_{owner}(anyelement) RETURNS text LANGUAGE sql STRICT \
+            SET search_path FROM CURRENT AS 'SELECT concat($1)'; ALTER FUNCTION pg_temp.format_as_{owner} OWNER TO {role}"
         );
         self.execute_statements(&statements).await
     }
@@ -205,6 +207,11 @@ impl Session {
 /// Returns an expression for a value's text format. A cast to `text` can differ from it.
 pub fn format_output(value: &str) -> String {
     format!("CASE WHEN pg_catalog.num_nulls({value}) = 0 THEN pg_catalog.concat({value}) COLLATE \"C\" END")
+}
+
+/// Returns an expression for the text that `value` has outside [`Session::query_as_owner`], where it ignores `owner`'s `search_path`.
+pub fn format_qualified_text(owner: Oid, value: &str) -> String {
+    format!("pg_temp.format_as_{owner}({value})")
 }
 
 /// Rows for a statement of [`Session::query_as_owner`].

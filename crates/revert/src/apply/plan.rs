@@ -19,6 +19,8 @@ pub struct RowWrite {
     pub chain: Chain,
     pub old: Option<Row>,
     pub new: Option<Row>,
+    /// `new` is the row from before the mistake, so PostgreSQL must compute its generated columns again exactly.
+    pub is_earlier_row: bool,
 }
 
 #[derive(Default)]
@@ -90,11 +92,20 @@ impl Reverter<'_> {
             }
             let root = self.mistake.get_root_table(&chain);
             let has_insert_trigger = root.has_insert_trigger || tables[&root.oid].has_insert_trigger;
+            let mut is_earlier_row = true;
             let new = match (find_conflict(&chain, self.options.merge, has_insert_trigger), &after, &old) {
                 (Some(reason), ..) => Err(reason.to_owned()),
                 (None, Some(after), Some(live)) => {
                     let get_policy = |column| self.policies.get(&(root.oid, column)).copied();
-                    merge_row(&root.columns, get_policy, before.as_ref(), after, live).map(|row| {
+                    merge_row(&root.columns, get_policy, before.as_ref(), after, live).map(|mut row| {
+                        is_earlier_row = row.counters.is_empty()
+                            && row.values.as_ref().zip(before.as_ref()).is_some_and(|(values, before)| {
+                                let mut columns = root.columns.iter().enumerate();
+                                columns.all(|(index, column)| column.is_generated || values[index] == before[index])
+                            });
+                        if is_earlier_row {
+                            row.values.clone_from(&before);
+                        }
                         for column in row.counters {
                             counters.push((plan.writes.len(), column));
                             for (list, version) in operands.iter_mut().zip([live, after].into_iter().chain(&before)) {
@@ -107,7 +118,7 @@ impl Reverter<'_> {
                 (None, ..) => Ok(before),
             };
             match new {
-                Ok(new) => plan.writes.push(RowWrite { index, chain, old, new }),
+                Ok(new) => plan.writes.push(RowWrite { index, chain, old, new, is_earlier_row }),
                 Err(reason) => {
                     plan.conflicts.push((index, self.build_note(Verdict::Conflict, &reason, old.as_ref(), &chain)?))
                 }

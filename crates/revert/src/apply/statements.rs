@@ -4,10 +4,12 @@ use branchline_postgres_format::Oid;
 use branchline_types::{Error, Result};
 
 use super::plan::RowWrite;
-use crate::catalog::{Table, Tables};
+use crate::catalog::{GENERATED_VALUE_PROBLEM, Table, Tables};
 use crate::heap_records::Tid;
 use crate::prefetch::{prefetch_blocks, prefetch_keys, prefetch_toast_values, split_by_blocks};
-use crate::session::{InputRows, Session, SqlError, SqlResult, TID_PLAN, format_output, parse_position};
+use crate::session::{
+    InputRows, Session, SqlError, SqlResult, TID_PLAN, format_output, format_qualified_text, parse_position,
+};
 use crate::values::format_tid;
 
 /// In the order that frees unique keys before it uses them.
@@ -116,7 +118,9 @@ async fn run_statement(session: &Session, tables: &Tables, writes: &mut [RowWrit
     let returned_columns =
         table.columns.iter().enumerate().filter(|(index, column)| column.is_generated || indexes.contains(index));
     let outputs: String = returned_columns
-        .map(|(_, column)| format!(", {}", format_output(&format!("t.{}", column.quoted_name))))
+        .map(|(_, column)| format!("t.{}", column.quoted_name))
+        .map(|value| if table.has_object_names { format_qualified_text(table.owner, &value) } else { value })
+        .map(|value| format!(", {}", format_output(&value)))
         .collect();
     let condition = format!("t.ctid = d.c{count}::tid AND t.xmin = d.c{}::xid AND t.tableoid = '{oid}'", count + 1);
     let suffix = format!("WHERE {condition} RETURNING ARRAY[d.position::text, t.tableoid::text{outputs}]");
@@ -146,10 +150,15 @@ async fn run_statement(session: &Session, tables: &Tables, writes: &mut [RowWrit
         let new_table = returned_values.next().flatten().and_then(|text| text.parse().ok());
         results[position] =
             WriteResult::Written(new_table.ok_or_else(|| Error::internal("a result row has no table"))?);
+        let is_earlier_row = writes[position].is_earlier_row;
         for (index, value) in writes[position].new.iter_mut().flatten().enumerate() {
             let column = &table.columns[index];
             if column.is_generated {
-                *value = returned_values.next().flatten();
+                let expected_value = std::mem::replace(value, returned_values.next().flatten());
+                if is_earlier_row && *value != expected_value {
+                    let reason = format!("its generated column {} {GENERATED_VALUE_PROBLEM}", column.quoted_name);
+                    return Err(table.build_refusal(&reason).into());
+                }
             } else if indexes.binary_search(&index).is_ok() && returned_values.next().as_ref() != Some(value) {
                 let reason = format!("a cast from text changes the values of {}; drop that cast", column.quoted_name);
                 return Err(table.build_refusal(&reason).into());

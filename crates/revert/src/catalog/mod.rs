@@ -12,6 +12,10 @@ use crate::session::{Row, Session, SqlError, SqlResult};
 
 const FIRST_NORMAL_OID: Oid = 16_384;
 
+/// Follows the name of a generated column in a refusal.
+pub const GENERATED_VALUE_PROBLEM: &str = "would get another value than it had, because a function has changed or depends on a \
+    setting such as search_path or timezone; set that with ALTER FUNCTION ... SET, or copy the rows from a restored branch";
+
 pub type Tables = BTreeMap<Oid, Table>;
 
 #[derive(Clone, Debug, PartialEq, Deserialize)]
@@ -34,6 +38,8 @@ pub struct Table {
     pub columns: Vec<Column>,
     /// The enum labels and composite types on which the columns' text formats depend.
     type_definitions: Vec<String>,
+    /// A column contains a `regconfig` or a `regdictionary`, whose text format depends on `search_path`.
+    pub has_object_names: bool,
     /// For a root: a partition has a `BEFORE INSERT` trigger, whose writes cannot be told from the second half of a move.
     pub has_insert_trigger: bool,
     /// Why no reversal can write the table, each with the next step.

@@ -17,6 +17,7 @@ SELECT json_build_object(
     SELECT format('%s %s', oid, enumlabel) FROM pg_enum WHERE enumtypid = ANY (types) UNION ALL
     SELECT format('%s %s', t.oid, array_agg((attnum, atttypid, atttypmod) ORDER BY attnum))
     FROM pg_type t JOIN pg_attribute ON attrelid = typrelid WHERE t.oid = ANY (types) GROUP BY t.oid ORDER BY 1),
+  'has_object_names', types && '{regconfig,regdictionary}'::regtype[]::oid[],
   'has_insert_trigger', EXISTS (
     -- The low bits of tgtype are ROW, BEFORE and INSERT.
     SELECT FROM pg_trigger WHERE tgtype & 7 = 7 AND c.relkind = 'p' AND pg_partition_root(tgrelid) = root),

@@ -4,12 +4,14 @@ use std::ops::Range;
 use std::pin::pin;
 
 use branchline_compute_shared::COPY_ROLE_SETTING;
+use branchline_types::Error;
 use bytes::Bytes;
 use futures::{SinkExt, TryStreamExt};
 use tokio_postgres::Statement;
 use tokio_postgres::types::Type;
 
 use super::plan::Table;
+use crate::catalog::GENERATED_VALUE_PROBLEM;
 use crate::session::{Session, SqlResult};
 
 const MIN_RANGE_BLOCKS: u32 = 16;
@@ -64,4 +66,27 @@ pub async fn copy_range(
     let row_count = sink.finish().await?;
     tokio::try_join!(source.restore_settings(), target.restore_settings())?;
     Ok(row_count)
+}
+
+/// `COPY` computes generated columns again, and their values must not change. `copied_rows` is a `FROM` item, and can have a `WHERE`.
+pub async fn verify_generated_columns(
+    source: &Session,
+    target: &Session,
+    table: &Table,
+    copied_rows: &str,
+) -> SqlResult<()> {
+    if table.generated_columns.is_empty() || table.block_count == 0 {
+        return Ok(());
+    }
+    let format_checksum = |column| format!("sum(hashtextextended(ROW({column})::text COLLATE \"C\", 0))::text");
+    let checksums = Vec::from_iter(table.generated_columns.iter().map(format_checksum)).join(", ");
+    let load_checksums = async |session: &Session, rows: &str| {
+        let query = format!("SELECT ARRAY[{checksums}] FROM ONLY {rows}");
+        SqlResult::Ok(session.client.query_typed_one(&query, &[]).await?.get::<_, Vec<Option<String>>>(0))
+    };
+    let (expected, actual) =
+        tokio::try_join!(load_checksums(source, &table.original_name), load_checksums(target, copied_rows))?;
+    let Some(index) = (0..expected.len()).find(|&index| expected[index] != actual[index]) else { return Ok(()) };
+    let (name, column) = (&table.original_name, &table.generated_columns[index]);
+    Err(Error::refused(format!("the generated column {name}.{column} {GENERATED_VALUE_PROBLEM}")).into())
 }

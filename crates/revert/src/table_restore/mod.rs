@@ -235,6 +235,10 @@ impl Restorer<'_> {
             Ok(())
         })
         .await?;
+        run_in_parallel(workers, tables.iter(), async |(source, target), table| {
+            copy::verify_generated_columns(source, target, table, &table.staged_name).await
+        })
+        .await?;
         Ok(row_counts.iter().map(Cell::get).collect())
     }
 }

@@ -32,6 +32,8 @@ pub struct Table {
     pub inherited_constraints: Vec<String>,
     /// Without generated columns, separated by commas.
     pub columns: String,
+    /// The stored ones.
+    pub generated_columns: Vec<String>,
     pub has_binary_format: bool,
     pub block_count: u32,
     obstacle: Option<String>,

@@ -14,6 +14,8 @@ SELECT json_build_object(
     'inherited_columns', ARRAY(SELECT attname FROM pg_attribute WHERE attrelid = c.oid AND NOT attislocal),
     'inherited_constraints', ARRAY(SELECT conname FROM pg_constraint WHERE conrelid = c.oid AND NOT conislocal),
     'columns', coalesce(columns, ''),
+    'generated_columns', ARRAY(
+        SELECT quote_ident(attname) FROM pg_attribute WHERE attrelid = c.oid AND attgenerated = 's' AND NOT attisdropped ORDER BY attnum),
     'has_binary_format', coalesce(has_binary_format, true),
     'block_count', coalesce(pg_relation_size(c.oid) / 8192, 0),
     'obstacle', CASE

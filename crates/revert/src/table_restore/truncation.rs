@@ -5,7 +5,7 @@ use branchline_types::Error;
 use serde_json::Value;
 use tokio_postgres::types::Type;
 
-use super::copy::copy_range;
+use super::copy::{copy_range, verify_generated_columns};
 use super::plan::Table;
 use crate::session::{Session, SqlResult};
 
@@ -20,6 +20,8 @@ const LIST_TRIGGER_SWITCHES: &str = "SELECT json_build_array(
         format('ALTER TABLE ONLY %s DISABLE TRIGGER %I', tgrelid::regclass, tgname),
         format('ALTER TABLE ONLY %s ENABLE %s TRIGGER %I', tgrelid::regclass, CASE tgenabled WHEN 'A' THEN 'ALWAYS' END, tgname)
     )::text FROM pg_trigger WHERE tgrelid = ANY ($1) AND NOT tgisinternal AND tgtype & 4 <> 0 AND tgenabled IN ('O', 'A')";
+/// A transaction and its open subtransactions lock their XIDs.
+const IS_OWN_ROW: &str = "xmin = ANY (ARRAY(SELECT transactionid FROM pg_locks WHERE pid = pg_backend_pid() AND locktype = 'transactionid'))";
 const LIST_SEQUENCES: &str = "SELECT json_build_array(oid::int8, relfilenode::int8, pg_sequence_last_value(oid))::text
     FROM pg_class WHERE relkind = 'S' AND relpersistence = 'p'";
 /// `ALTER SEQUENCE` blocks `nextval` until the commit, and makes the change transactional.
@@ -79,6 +81,7 @@ pub async fn insert_truncated_rows(
         let table = &tables[index];
         target.execute_statements("SET session_replication_role = origin; SET CONSTRAINTS ALL DEFERRED").await?;
         row_counts[index] = copy_range(before, target, table, &table.final_name, 0..table.block_count).await?;
+        verify_generated_columns(before, target, table, &format!("{} WHERE {IS_OWN_ROW}", table.final_name)).await?;
     }
     target.execute_statements("SET CONSTRAINTS ALL IMMEDIATE").await?;
     target.execute_statements(&enabling.join(";")).await?;
