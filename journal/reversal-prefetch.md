@@ -52,6 +52,12 @@ These are the phases of 300,000 rows in seconds, from the job's progress message
 In a profile of one writer, the backend was busy for about 60% of the last phase, and the job's thread for 20%. With eight writers, that one thread was busy for
 80% of it: it plans the rows, parses the results, and follows its own batches through the WAL. The targets for large mistakes therefore remain missed.
 
+## Announcements of other roles
+
+The shim reads an announcement only for a superuser, which we took to exclude a table's check functions. But such a function can leave one with
+`set_config`, and the job's next `SET` then passed it on: a reversal waited for an unrelated table's lock. The job now clears both settings after each
+statement of an owner. Two `RESET` statements would not do, because the first one passes on the other setting.
+
 ## Next steps
 
 1. Plan and parse batches on worker threads, and apply a batch's marker without following its writes.

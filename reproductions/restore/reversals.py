@@ -207,6 +207,27 @@ def check_checks_run_with_search_path_of_their_owner(context):
         assert_equal(f"totals after {statement}", shop.run_writes(COUNT_TOTALS), [(10, 2)])
 
 
+@define_case(timeout_seconds=200)
+def check_constraint_function_cannot_announce_pages(context):
+    """An ordinary role's check announces an unrelated table and its index. Trigger: both are locked. Control: neither is."""
+    shop = create_shop(
+        context,
+        2,
+        "CREATE ROLE application; CREATE TABLE other (id int PRIMARY KEY)",
+        """CREATE FUNCTION announce_pages() RETURNS bool
+        RETURN set_config('branchline.prefetch_blocks', 'other'::regclass::oid || ' 0', false)
+            || set_config('branchline.prefetch_keys', 'other_pkey'::regclass::oid || ' ', false) <> ''""",
+        "ALTER TABLE orders OWNER TO application, ADD CHECK (announce_pages())",
+    )
+    xid = commit_mistake(context, shop, "UPDATE orders SET total = 0")
+    if context.should_inject_fault:
+        locker = context.open_connection(shop.writes_uri)
+        run_statement(locker, "BEGIN; LOCK other; REINDEX INDEX other_pkey")
+    reversal = start_thread(run_reversal, shop, [xid], "--apply")
+    assert_true(wait_until(reversal.done, 90), "the reversal waits for an unrelated lock")
+    assert_equal(f"totals after {reversal.result()}", shop.run_writes(COUNT_TOTALS), [(10, 2)])
+
+
 @define_case(timeout_seconds=400)
 def check_reversal_does_not_change_generated_values(context):
     """Trigger: a generated column's function resolves a name with the session's `search_path`. Control: it has its own."""

@@ -3,6 +3,7 @@
 use std::cell::RefCell;
 use std::rc::Rc;
 
+use branchline_compute_shared::{PREFETCH_BLOCKS_SETTING, PREFETCH_KEYS_SETTING};
 use branchline_jobs::Snapshot;
 use branchline_postgres_format::Oid;
 use branchline_types::{Error, Lsn, Result};
@@ -199,7 +200,12 @@ impl Session {
             WHERE oid = 'pg_temp.run_as_{owner}(text, text[])'::regprocedure AND prosecdef AND proowner = {owner}"
         );
         let rows = self.client.query_typed(&query, &[(&statement, Type::TEXT), (&values, Type::TEXT_ARRAY)]).await?;
-        self.execute_statements(&format!("{SETTINGS}; CLOSE ALL")).await?;
+        // Any `SET` or `RESET` would pass that code's announcements to the shim, so a function call clears them first.
+        let statements = format!(
+            "SELECT pg_catalog.set_config('{PREFETCH_BLOCKS_SETTING}', '', false), \
+                pg_catalog.set_config('{PREFETCH_KEYS_SETTING}', '', false); {SETTINGS}; CLOSE ALL"
+        );
+        self.execute_statements(&statements).await?;
         rows.iter().map(|row| Ok(row.try_get(0)?)).collect()
     }
 }
