@@ -524,3 +524,15 @@ Not covered:
 - One database ran at a time, for under two minutes. Faults followed each other 1.5 s after writes had resumed, and did not overlap by plan.
 - The kills during swaps and reversals came at random times, so they may have missed the handover and the reversal's commit.
 - With link delay and the small cache, the mean stayed under the offered rate: the backlog of the outages was not worked off before the end.
+
+### The release's code
+
+The same oracle then checked the program of the release archive, built from d5571274, with new seeds. It found no violation, and detected all 17 planted kinds in each run.
+
+|Run|Events|Commits|Median commits a second|Reads|Branches read|
+|---|---|---|---|---|---|
+|Standby, seed 33323|26|1,290,533|13,044|60,924|8|
+|Overload, seed 33324|5, and a pause that was not injected|299,331|5,191|30,197|7|
+|The same seed again|6|280,120|4,910|28,960|7|
+
+The first overload run was reported as failed, because its injector read the title of a process that had exited. The injector was corrected for the second.
