@@ -1,6 +1,7 @@
 //! Linearizable reads and writes.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 
 use branchline_types::{Error, Result};
 use branchline_wire::NodeTls;
@@ -19,11 +20,17 @@ pub struct Metadata {
     store: Arc<dyn Store>,
     pub(crate) backup_barrier: Arc<BackupBarrier>,
     pub(crate) unknown_records: Arc<UnknownRecords>,
+    pub(crate) has_latest_format: Arc<AtomicBool>,
 }
 
 impl Metadata {
     pub fn new(store: Arc<dyn Store>) -> Self {
-        Self { store, backup_barrier: Arc::default(), unknown_records: Arc::default() }
+        Self {
+            store,
+            backup_barrier: Arc::default(),
+            unknown_records: Arc::default(),
+            has_latest_format: Arc::default(),
+        }
     }
 
     /// Connects on first use. It requires a Tokio runtime.

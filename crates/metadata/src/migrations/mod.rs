@@ -11,6 +11,8 @@ mod tests;
 mod writes_periods;
 
 use std::convert::Infallible;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
 
 use branchline_types::{Error, Result};
 use semver::Version;
@@ -26,6 +28,8 @@ use crate::{KEY_ROOT, Metadata, TableCache};
 
 /// This release serves only metadata on which the migrations up to that release are complete.
 const MIN_SERVED_RELEASE: Version = Version::new(0, 2, 0);
+/// The removal of the last node of an earlier release also lets the format advance, after at most this long.
+const ADVANCE_INTERVAL: Duration = Duration::from_secs(30);
 
 struct Migration {
     /// The first release that has the migration.
@@ -43,6 +47,21 @@ fn build_format(migrations: &[Migration]) -> FormatRecord {
 /// Returns the format of a new cluster.
 pub fn get_latest_format() -> FormatRecord {
     build_format(MIGRATIONS)
+}
+
+impl Metadata {
+    /// Tells whether the format of this release is in force, so that no node of an earlier release is registered or can
+    /// start. Until then, a node must write no record, field or variant that the previous release does not know.
+    ///
+    /// It reads etcd only until the result is `true`, which is final.
+    pub async fn is_latest_format_in_force(&self) -> Result<bool> {
+        if !self.has_latest_format.load(Ordering::Relaxed) {
+            let format = self.get_record::<FormatRecord>(&()).await?;
+            let is_in_force = runner::count_complete_migrations(format.as_deref()) >= MIGRATIONS.len();
+            self.has_latest_format.fetch_or(is_in_force, Ordering::Relaxed);
+        }
+        Ok(self.has_latest_format.load(Ordering::Relaxed))
+    }
 }
 
 fn find_refusal(format: &FormatRecord, migrations: &[Migration]) -> Option<Error> {
@@ -103,10 +122,18 @@ async fn advance_format(metadata: &Metadata, migrations: &[Migration]) -> Result
 /// A node calls it once it has registered its release, so the last node of a rolling upgrade advances the format. It
 /// returns `Refused` if the format advances beyond this release.
 pub async fn run_rolling_migrations(metadata: &Metadata) -> Result<Infallible> {
-    match advance_format(metadata, MIGRATIONS).await {
-        Err(error) if !error.is_retryable() => tracing::warn!(%error, "cannot advance the metadata's format"),
-        result => result?,
+    let formats = metadata.watch_table::<FormatRecord>().await?;
+    while !metadata.is_latest_format_in_force().await? {
+        match advance_format(metadata, MIGRATIONS).await {
+            Err(error) if !error.is_retryable() => tracing::warn!(%error, "cannot advance the metadata's format"),
+            result => result?,
+        }
+        let latest_format = formats.wait_until(|formats| {
+            let format = formats.get_record(&())?;
+            (runner::count_complete_migrations(Some(&format.value)) >= MIGRATIONS.len()).then_some(())
+        });
+        _ = tokio::time::timeout(ADVANCE_INTERVAL, latest_format).await;
     }
     let find_error = |formats: &TableCache<FormatRecord>| find_refusal(&*formats.get_record(&())?, MIGRATIONS);
-    Err(metadata.watch_table().await?.wait_until(find_error).await)
+    Err(formats.wait_until(find_error).await)
 }

@@ -24,7 +24,7 @@ fn fits_transaction(batches: [&Writes; 2]) -> bool {
     sizes.len() <= MAX_BATCH_KEY_COUNT && sizes.iter().sum::<usize>() <= MAX_BATCH_BYTES
 }
 
-fn count_complete_migrations(format: Option<&FormatRecord>) -> usize {
+pub(super) fn count_complete_migrations(format: Option<&FormatRecord>) -> usize {
     format.map_or(0, |format| format.number.saturating_sub(format.last_converted_key.is_some().into()))
 }
 

@@ -12,6 +12,7 @@ use super::{Conversion, Migration};
 use crate::KEY_ROOT;
 
 const RELEASE_0_2: Version = Version::new(0, 2, 0);
+const RELEASE_0_3: Version = Version::new(0, 3, 0);
 
 pub(super) static MIGRATIONS: &[Migration] = &[
     Migration { release: RELEASE_0_2, table: "cluster", convert_record: exclude_unnumbered_releases },
@@ -26,6 +27,8 @@ pub(super) static MIGRATIONS: &[Migration] = &[
     Migration { release: RELEASE_0_2, table: "databases", convert_record: add_major_version },
     Migration { release: RELEASE_0_2, table: "archiving-cursors", convert_record: remove_rewind_position },
     Migration { release: RELEASE_0_2, table: "archiving", convert_record: remove_attempt_flags },
+    // It converts nothing, and excludes the nodes that do not know the new fields, tables and variants of that release.
+    Migration { release: RELEASE_0_3, table: "cluster", convert_record: |_, _| Ok(()) },
 ];
 
 /// Returns `None` for an absent or null field.

@@ -123,6 +123,33 @@ async fn format_advances_once_every_registered_node_has_the_release() {
     }
 }
 
+#[tokio::test(start_paused = true)]
+async fn latest_format_is_in_force_after_removal_of_last_earlier_node() {
+    let metadata = Metadata::create_in_memory();
+    run_required_migrations(&metadata).await.unwrap();
+    for (name, version) in [("earlier", "0.2.0"), ("current", env!("CARGO_PKG_VERSION"))] {
+        let node = json!({
+            "name": name, "role": "gateway", "version": version, "failure_domain": "", "control_address": "",
+            "data_address": "", "is_reachable": false, "is_draining": false,
+        });
+        put_value(&metadata, "nodes", &name.to_owned(), node).await;
+    }
+    let check_removal = async {
+        tokio::time::sleep(2 * ADVANCE_INTERVAL).await;
+        assert!(!metadata.is_latest_format_in_force().await.unwrap());
+        metadata
+            .commit_transaction(crate::Transaction::new().delete_record::<NodeRecord>(&"earlier".into()))
+            .await
+            .unwrap();
+        tokio::time::sleep(2 * ADVANCE_INTERVAL).await;
+        assert!(metadata.is_latest_format_in_force().await.unwrap());
+    };
+    tokio::select! {
+        result = run_rolling_migrations(&metadata) => panic!("{result:?}"),
+        () = check_removal => {}
+    }
+}
+
 #[tokio::test]
 async fn format_of_a_later_release_is_refused() {
     assert!(MIGRATIONS.is_sorted_by_key(|migration| &migration.release));
