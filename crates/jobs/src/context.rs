@@ -16,6 +16,7 @@ use tokio::time::{Instant, sleep};
 use tokio_postgres::Client;
 
 use crate::SnapshotId;
+use crate::session::{confine_session, roll_back_prepared_transactions};
 
 const SERVER_START_TIMEOUT: Duration = Duration::from_secs(60);
 const SERVER_POLL_INTERVAL: Duration = Duration::from_millis(10);
@@ -63,7 +64,7 @@ impl JobContext {
 
     /// Connects to the server of the job's branch.
     pub async fn open_session(&self, database: Option<&str>) -> Result<Client> {
-        self.host.sessions.open_session(self.branch, database).await
+        confine_session(self.host.sessions.open_session(self.branch, database).await?).await
     }
 
     /// Requests a branch at the last record boundary at or before `lsn`. Its server starts in the background.
@@ -109,12 +110,14 @@ impl Snapshot<'_> {
     pub async fn open_session(&self, database: Option<&str>) -> Result<Client> {
         let branch = self.wait_for_branch().await;
         let deadline = Instant::now() + SERVER_START_TIMEOUT;
-        loop {
+        let client = loop {
             match self.context.host.sessions.open_session(branch, database).await {
                 Err(error) if error.is_retryable() && Instant::now() < deadline => sleep(SERVER_POLL_INTERVAL).await,
-                result => return result,
+                result => break confine_session(result?).await?,
             }
-        }
+        };
+        roll_back_prepared_transactions(&client).await.map_err(Error::unavailable)?;
+        Ok(client)
     }
 }
 

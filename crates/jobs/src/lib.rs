@@ -9,7 +9,9 @@
 mod context;
 mod protocol;
 mod registry;
+mod session;
 
 pub use context::{JobContext, JobHost, SessionSource, Snapshot};
 pub use protocol::*;
 pub use registry::JobRegistry;
+pub use session::{INPUT_SETTINGS, is_transient_sqlstate, load_role_settings, roll_back_prepared_transactions};

@@ -12,7 +12,7 @@ use crate::apply::{Outcome, Reverter, Target, Verdict, find_replaced_rows, load_
 use crate::chains::{ChainIndex, ChainState};
 use crate::mistake::{Mistake, Purpose};
 use crate::prefetch::prefetch_blocks;
-use crate::session::{Row, Session, SqlError, SqlResult};
+use crate::session::{Row, Session, SqlResult};
 use crate::values::{DEFAULT_READER_COUNT, RowValues};
 use crate::{LaterState, RevertReport, RevertTask, RowStatus, TableReversal};
 
@@ -43,7 +43,7 @@ async fn open_rehearsal_sessions(
     snapshot: &Snapshot<'_>,
     session_count: usize,
 ) -> SqlResult<Vec<Session>> {
-    let open_session = |_| Session::open(async |name| snapshot.open_session(name).await, mistake.database);
+    let open_session = |_| Session::open_snapshot(snapshot, mistake.database);
     try_join_all((0..session_count).map(open_session)).await
 }
 
@@ -52,15 +52,10 @@ async fn prefetch_table_pages(mistake: &Mistake<'_>, session: &Session, rows: &[
     let chains = rows.iter().rev().take(MAX_PREFETCHED_ROWS).map(|&index| mistake.get_chain(index));
     let locations =
         chains.flat_map(|chain| [chain.live.map(|live| live.0), chain.before.map(|before| before.location)]);
-    // A transaction that is prepared on that branch can have locked a table, which the rehearsal itself reports.
-    session.execute_statements("BEGIN; SET LOCAL lock_timeout = 50").await?;
     for (table, blocks) in locations.flatten().map(|location| (location.table, location.tid.0)).into_group_map() {
-        match prefetch_blocks(session, table, blocks.into_iter()).await {
-            Err(SqlError::Contention) => break,
-            result => result?,
-        }
+        prefetch_blocks(session, table, blocks.into_iter()).await?;
     }
-    session.execute_statements("ROLLBACK").await
+    Ok(())
 }
 
 /// Writes each conflict and each merged row to the job's output.

@@ -1,13 +1,15 @@
 //! SQL sessions. Values travel in their types' text formats, under settings that make those exact.
 
 use std::cell::RefCell;
+use std::cmp::Reverse;
+use std::collections::BTreeSet;
 use std::rc::Rc;
 
 use branchline_compute_shared::{PREFETCH_BLOCKS_SETTING, PREFETCH_KEYS_SETTING};
-use branchline_jobs::Snapshot;
+use branchline_jobs::{INPUT_SETTINGS, Snapshot, is_transient_sqlstate, load_role_settings};
 use branchline_postgres_format::Oid;
 use branchline_types::{Error, Lsn, Result};
-use foldhash::{HashMap, HashSet};
+use foldhash::HashMap;
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 use tokio_postgres::Client;
@@ -21,13 +23,13 @@ pub fn copy_row(values: &[Option<&str>]) -> Row {
 }
 
 const SETTINGS: &str = "SET search_path = pg_catalog, pg_temp; SET client_encoding = UTF8; SET datestyle = ISO, MDY; \
-    SET intervalstyle = postgres; SET timezone = UTC; SET extra_float_digits = 3; SET lc_monetary = 'C'; \
+    SET intervalstyle = postgres; SET timezone = UTC; SET extra_float_digits = 1; SET lc_monetary = 'C'; \
     SET xmloption = content; SET array_nulls = on; SET bytea_output = hex; SET standard_conforming_strings = on; \
     SET row_security = off; SET session_replication_role = replica; SET work_mem = '64MB'; SET jit = off; \
     SET enable_seqscan = on; SET enable_hashjoin = on; SET enable_mergejoin = on; SET enable_nestloop = on; \
     SET enable_tidscan = on; SET application_name = 'branchline revert'; SET client_connection_check_interval = '1s'";
-/// An advisory lock, so that only one of a snapshot's sessions rolls back each prepared transaction.
-const SNAPSHOT_LOCK: i64 = i64::from_be_bytes(*b"BLSNAPSH");
+/// Those of `SETTINGS` that change a value's text, but not the value that is parsed from it.
+const OUTPUT_SETTINGS: [&str; 5] = ["bytea_output", "datestyle", "extra_float_digits", "intervalstyle", "timezone"];
 /// Makes a statement fetch each row by its TID, in the order of the input.
 pub const TID_PLAN: &str = "SET enable_seqscan = off; SET enable_hashjoin = off; SET enable_mergejoin = off";
 
@@ -49,7 +51,7 @@ impl From<tokio_postgres::Error> for SqlError {
         match (code, &code[..2]) {
             ("55P03" | "40P01" | "40001", _) => Self::Contention,
             (_, "22" | "23") => Self::Violation(message.to_owned()),
-            (_, "08" | "40" | "53" | "57" | "58" | "BL") => Self::Other(Error::unavailable(message)),
+            _ if is_transient_sqlstate(code) => Self::Other(Error::unavailable(message)),
             _ => Self::Other(Error::refused(format!("PostgreSQL refused a statement with SQLSTATE {code}: {error}"))),
         }
     }
@@ -85,7 +87,12 @@ pub struct Session {
     pub client: Client,
     pub database_name: String,
     storage_cache: RefCell<HashMap<Oid, Rc<TableStorage>>>,
-    prepared_owners: RefCell<HashSet<Oid>>,
+    /// Tells for each role whether its `OUTPUT_SETTINGS` differ from the session's.
+    prepared_owners: RefCell<HashMap<Oid, bool>>,
+    /// The quoted names of the settings that `apply_owner_settings` has ever changed.
+    owner_setting_names: RefCell<BTreeSet<String>>,
+    /// The tables whose locks `lock_tables` did not get, with the latest failure last.
+    contended_tables: RefCell<Vec<String>>,
 }
 
 impl Session {
@@ -104,20 +111,12 @@ impl Session {
         }
         let client = connect(Some(&database_name)).await?;
         client.batch_execute(SETTINGS).await?;
-        Ok(Self { client, database_name, storage_cache: RefCell::default(), prepared_owners: RefCell::default() })
+        let (storage_cache, prepared_owners, owner_setting_names, contended_tables) = Default::default();
+        Ok(Self { client, database_name, storage_cache, prepared_owners, owner_setting_names, contended_tables })
     }
 
-    /// Nobody resolves a snapshot's prepared transactions, so their locks would block the job.
     pub async fn open_snapshot(snapshot: &Snapshot<'_>, database: Oid) -> SqlResult<Self> {
-        let session = Self::open(async |name| snapshot.open_session(name).await, database).await?;
-        session.execute_statements(&format!("SELECT pg_advisory_lock({SNAPSHOT_LOCK})")).await?;
-        let query = "SELECT to_json(format('ROLLBACK PREPARED %L', gid))::text FROM pg_prepared_xacts \
-            WHERE database = current_database()";
-        for statement in session.query_json::<String>(query, &[]).await? {
-            session.execute_statements(&statement).await?;
-        }
-        session.execute_statements(&format!("SELECT pg_advisory_unlock({SNAPSHOT_LOCK})")).await?;
-        Ok(session)
+        Self::open(async |name| snapshot.open_session(name).await, database).await
     }
 
     pub async fn execute_statements(&self, statements: &str) -> SqlResult<()> {
@@ -125,7 +124,30 @@ impl Session {
     }
 
     pub async fn restore_settings(&self) -> SqlResult<()> {
-        self.execute_statements(SETTINGS).await
+        let resets: String = self.owner_setting_names.borrow().iter().flat_map(|name| ["RESET ", name, "; "]).collect();
+        self.execute_statements(&(resets + SETTINGS)).await
+    }
+
+    /// Locks each pair of a quoted table name and a mode, and makes each later wait of the transaction end after `timeout_millis`.
+    ///
+    /// Applications take their locks in an unknown order, and one that holds a later table waits behind the session. So the table
+    /// on which the previous call failed comes first. The short `deadlock_timeout` cancels autovacuum within the timeout, and
+    /// makes the session find a deadlock before the application does.
+    pub async fn lock_tables(&self, locks: &[(&str, &str)], timeout_millis: u32) -> SqlResult<()> {
+        let timeouts = format!("SET LOCAL lock_timeout = {timeout_millis}; SET LOCAL deadlock_timeout = 10");
+        self.execute_statements(&timeouts).await?;
+        let mut locks = locks.to_vec();
+        locks.sort_by_cached_key(|(table, _)| {
+            Reverse(self.contended_tables.borrow().iter().rposition(|other| other == table))
+        });
+        for (table, mode) in locks {
+            let result = self.execute_statements(&format!("LOCK ONLY {table} IN {mode} MODE")).await;
+            if matches!(result, Err(SqlError::Contention)) {
+                self.contended_tables.borrow_mut().push(table.to_owned());
+            }
+            result?;
+        }
+        Ok(())
     }
 
     /// Each row of `query` is one JSON text.
@@ -158,39 +180,63 @@ impl Session {
         Ok(storage)
     }
 
-    /// Returns the `search_path` of a new session of `role`, which its checks can need. `pg_catalog` precedes those schemas.
-    pub async fn load_search_path(&self, role: Oid) -> SqlResult<String> {
-        let query = "SELECT concat_ws(', ', 'pg_catalog', nullif(btrim(coalesce( \
-            (SELECT substr(setting, length('search_path=') + 1) FROM pg_db_role_setting, unnest(setconfig) setting \
-                WHERE starts_with(setting, 'search_path=') AND setrole IN (0, $1) \
-                    AND setdatabase IN (0, (SELECT oid FROM pg_database WHERE datname = current_database())) \
-                ORDER BY setrole DESC, setdatabase DESC LIMIT 1), \
-            (SELECT setting FROM pg_file_settings WHERE lower(name) = 'search_path' AND error IS NULL ORDER BY seqno DESC LIMIT 1), \
-            (SELECT boot_val FROM pg_settings WHERE name = 'search_path'))), ''), 'pg_temp')";
-        Ok(self.client.query_typed_one(query, &[(&role, Type::OID)]).await?.get(0))
+    /// Returns the names and the values of the settings under which `owner`'s checks and other expressions run.
+    async fn load_owner_settings(&self, owner: Oid) -> SqlResult<(Vec<String>, Vec<String>)> {
+        let settings = load_role_settings(&self.client, owner).await?.into_iter();
+        Ok(settings.filter(|(name, _)| !INPUT_SETTINGS.contains(&name.as_str())).unzip())
+    }
+
+    /// Gives the session the settings of `owner`'s expressions, until [`Self::restore_settings`]. They change values' texts.
+    pub async fn apply_owner_settings(&self, owner: Oid) -> SqlResult<()> {
+        let (names, values) = self.load_owner_settings(owner).await?;
+        let query =
+            "SELECT quote_ident(name), set_config(name, value, false) FROM unnest($1, $2) settings (name, value)";
+        let rows = self.client.query_typed(query, &[(&names, Type::TEXT_ARRAY), (&values, Type::TEXT_ARRAY)]).await?;
+        self.owner_setting_names.borrow_mut().extend(rows.iter().map(|row| row.get(0)));
+        Ok(())
     }
 
     /// Enables [`Self::query_as_owner`]. It must run outside a transaction, so that a reversal changes no catalog.
     pub async fn prepare_owner(&self, owner: Oid) -> SqlResult<()> {
-        if !self.prepared_owners.borrow_mut().insert(owner) {
+        if self.prepared_owners.borrow().contains_key(&owner) {
             return Ok(());
         }
-        let search_path = self.load_search_path(owner).await?;
-        let query = "SELECT $1::regrole::text, quote_literal(format( \
-            'BEGIN PERFORM set_config(''search_path'', %L, true); RETURN QUERY EXECUTE $1 USING $2; END', $2))";
-        let row = self.client.query_typed_one(query, &[(&owner, Type::OID), (&search_path, Type::TEXT)]).await?;
-        let (role, body): (&str, &str) = (row.get(0), row.get(1));
+        let (names, values) = self.load_owner_settings(owner).await?;
+        // A `SET` clause would take the whole `search_path` for one schema's name.
+        let query = "SELECT $1::regrole::text, \
+                quote_literal(format('BEGIN PERFORM set_config(''search_path'', %L, true); RETURN QUERY EXECUTE $1 USING $2; END', \
+                    min(value) FILTER (WHERE name = 'search_path'))), \
+                string_agg(format('SET %I = %L', name, value), ' ') FILTER (WHERE name <> 'search_path'), \
+                bool_or(lower(value) <> lower(current_setting(name))) FILTER (WHERE name = ANY ($4)) \
+            FROM unnest($2, $3) settings (name, value)";
+        let parameters: [(&(dyn ToSql + Sync), _); _] = [
+            (&owner, Type::OID),
+            (&names, Type::TEXT_ARRAY),
+            (&values, Type::TEXT_ARRAY),
+            (&&OUTPUT_SETTINGS[..], Type::TEXT_ARRAY),
+        ];
+        let row = self.client.query_typed_one(query, &parameters).await?;
+        let (role, body, owner_clauses): (&str, &str, &str) = (row.get(0), row.get(1), row.get(2));
+        let output_clauses = OUTPUT_SETTINGS.map(|name| format!("SET {name} FROM CURRENT")).join(" ");
         let statements = format!(
             "CREATE FUNCTION pg_temp.run_as_{owner}(text, text[]) RETURNS SETOF text[] LANGUAGE plpgsql SECURITY DEFINER \
-            SET search_path FROM CURRENT AS {body}; ALTER FUNCTION pg_temp.run_as_{owner} OWNER TO {role}; \
+            SET search_path FROM CURRENT {owner_clauses} AS {body}; ALTER FUNCTION pg_temp.run_as_{owner} OWNER TO {role}; \
             CREATE FUNCTION pg_temp.format_as_{owner}(anyelement) RETURNS text LANGUAGE sql STRICT \
-            SET search_path FROM CURRENT AS 'SELECT concat($1)'; ALTER FUNCTION pg_temp.format_as_{owner} OWNER TO {role}"
+            SET search_path FROM CURRENT {output_clauses} AS 'SELECT concat($1)'; \
+            ALTER FUNCTION pg_temp.format_as_{owner} OWNER TO {role}"
         );
-        self.execute_statements(&statements).await
+        self.execute_statements(&statements).await?;
+        self.prepared_owners.borrow_mut().insert(owner, row.get(3));
+        Ok(())
+    }
+
+    /// Tells whether a time or a number can have another text inside [`Self::query_as_owner`] than outside.
+    pub fn has_other_output_settings(&self, owner: Oid) -> bool {
+        self.prepared_owners.borrow()[&owner]
     }
 
     /// Runs a statement that can call users' functions, such as casts and checks. `$1` is `values`, and each row is a `text[]`.
-    /// It has the owner's `search_path`, so it must qualify each function, whose overloads in other schemas could match better.
+    /// It has the owner's settings, such as `search_path`, so it must qualify each function, whose overloads in other schemas could match better.
     ///
     /// Unlike `SET ROLE`, a `SECURITY DEFINER` function cannot be left by such code. That code can still alter the function,
     /// change settings and declare cursors, so those are verified or reset.
@@ -215,7 +261,7 @@ pub fn format_output(value: &str) -> String {
     format!("CASE WHEN pg_catalog.num_nulls({value}) = 0 THEN pg_catalog.concat({value}) COLLATE \"C\" END")
 }
 
-/// Returns an expression for the text that `value` has outside [`Session::query_as_owner`], where it ignores `owner`'s `search_path`.
+/// Returns an expression for the text that `value` has outside [`Session::query_as_owner`], where it ignores `owner`'s settings.
 pub fn format_qualified_text(owner: Oid, value: &str) -> String {
     format!("pg_temp.format_as_{owner}({value})")
 }

@@ -117,9 +117,10 @@ async fn run_statement(session: &Session, tables: &Tables, writes: &mut [RowWrit
     let (name_list, casts) = (names.join(", "), casts.join(", "));
     let returned_columns =
         table.columns.iter().enumerate().filter(|(index, column)| column.is_generated || indexes.contains(index));
+    let depends_on_settings = table.has_object_names || session.has_other_output_settings(table.owner);
     let outputs: String = returned_columns
         .map(|(_, column)| format!("t.{}", column.quoted_name))
-        .map(|value| if table.has_object_names { format_qualified_text(table.owner, &value) } else { value })
+        .map(|value| if depends_on_settings { format_qualified_text(table.owner, &value) } else { value })
         .map(|value| format!(", {}", format_output(&value)))
         .collect();
     let condition = format!("t.ctid = d.c{count}::tid AND t.xmin = d.c{}::xid AND t.tableoid = '{oid}'", count + 1);

@@ -105,10 +105,10 @@ impl Reverter<'_> {
                 [chain.before, chain.after].iter().flatten().map(|version| version.location.table).chain([root]),
             );
             oids.extend(chain.live.map(|(location, _)| location.table));
-            // The merged values of a partition key can belong to any partition.
+            // A move is routed again: to a partition that was created since, or by the merged values of a partition key.
             let has_moved = chain.has_moved_since
                 || chain.before.is_some_and(|old| old.location.table != chain.last_location.table);
-            routing_roots.extend((self.options.merge && chain.state != ChainState::Clean && has_moved).then_some(root));
+            routing_roots.extend(has_moved.then_some(root));
         }
         let query = "SELECT relid::oid::text FROM unnest($1) root, pg_partition_tree(root)";
         let partitions: Vec<Oid> =
@@ -121,9 +121,7 @@ impl Reverter<'_> {
         for oid in &oids {
             self.mistake.tables[oid].require_same_layout(&tables)?;
         }
-        // A wait ends long before `deadlock_timeout`, so that the reversal gives way instead of the application.
-        let mut statements =
-            format!("BEGIN; SET LOCAL lock_timeout = {}", if locking == Locking::Tables { 300 } else { 50 });
+        let mut locks = Vec::new();
         for table in tables.values() {
             if let Some(obstacle) = table.obstacles.first() {
                 return Err(table.build_refusal(obstacle).into());
@@ -140,9 +138,11 @@ impl Reverter<'_> {
                 }
                 _ => "ROW EXCLUSIVE",
             };
-            statements += &format!("; LOCK ONLY {} IN {mode} MODE", table.name);
+            locks.push((table.name.as_str(), mode));
         }
-        match session.execute_statements(&statements).await {
+        session.execute_statements("BEGIN").await?;
+        // A wait ends long before the application's `deadlock_timeout`, so that the reversal gives way.
+        match session.lock_tables(&locks, if locking == Locking::Tables { 300 } else { 50 }).await {
             // A table or its schema can have been renamed since the previous transaction.
             Err(SqlError::Other(_)) if is_cached => {
                 self.recent_tables.take();

@@ -49,8 +49,7 @@ pub async fn copy_range(
     let query_owner = "SELECT relowner FROM pg_class WHERE oid = $1::regclass";
     let owner = target.client.query_typed_one(query_owner, &[(&target_name, Type::TEXT)]).await?.get(0);
     target.execute_statements(&format!("SET {COPY_ROLE_SETTING} = {owner}")).await?;
-    let search_path = target.load_search_path(owner).await?;
-    target.client.query_typed("SELECT set_config('search_path', $1, false)", &[(&search_path, Type::TEXT)]).await?;
+    target.apply_owner_settings(owner).await?;
     let export = prepare_copy(source, &format!("COPY ({query}) TO STDOUT {options}")).await?;
     let import = prepare_copy(target, &format!("COPY {target_name} {column_list} FROM STDIN {options}")).await?;
     let mut rows = pin!(source.client.copy_out(&export).await?);
