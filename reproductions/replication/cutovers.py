@@ -146,3 +146,30 @@ def check_cutover_notices_source_that_ran_while_its_agent_was_down(context):
     require_equal("exit_code of the cutover", result.exit_code, 0)
     assert_equal("imported rows", try_query(cluster.get_uri("shop"), COUNT_ORDERS), [(200,)])
     return None
+
+
+@define_case(timeout_seconds=200)
+def check_cutover_after_move_of_sources_writes_has_its_commits(context):
+    """The source is the endpoint `writes` of a Branchline database, which moves to a branch from before a deletion.
+
+    Trigger: the cutover follows at once. Control: it follows 5 s later. A failed cutover is correct.
+    """
+    cluster = context.start_cluster(*CLUSTER_FLAGS)
+    rules_path = cluster.directory / "rules.conf"
+    rules_path.write_text("host all all all scram-sha-256\n")
+    for index in range(3):
+        source, copy = f"source{index}", f"copy{index}"
+        cluster.create_database(source)
+        source_uri = cluster.get_uri(source, "writes")
+        run_query(source_uri, CREATE_PLAIN_ORDERS, INSERT_100_ORDERS)
+        flags = ("--from", source_uri, "--cache-size", "32MB", "--access-rules", rules_path)
+        cluster.require_command("database", "import", copy, *flags)
+        cluster.require_command("restore", source, "--at", "now", "--name", "before")
+        run_query(source_uri, "DELETE FROM orders", "CREATE TABLE padding AS SELECT generate_series(1, 5000)")
+        time.sleep(1)
+        cluster.require_command("endpoint", "set", source, "writes", "--branch", "before")
+        run_query(source_uri, INSERT_100_ORDERS)
+        if not context.should_inject_fault:
+            time.sleep(5)
+        if cluster.run_command("database", "cutover", copy).exit_code == 0:
+            assert_equal("imported rows", try_query(cluster.get_uri(copy), COUNT_ORDERS), [(200,)])
