@@ -1,0 +1,63 @@
+"""A stock physical replica never continues with the WAL of a branch that forked before its position."""
+
+import time
+
+from reproductions.harness import (
+    assert_true,
+    define_case,
+    format_time,
+    require_condition,
+    run_query,
+    try_query,
+    wait_until,
+)
+from reproductions.support.databases import CLUSTER_FLAGS
+from reproductions.support.stock import StockServer
+
+SUM_PRICES = "SELECT sum(price) FROM prices"
+COUNT_ORDERS = "SELECT count(*) FROM orders"
+PRICE_COUNT = 1000
+ORDER_COUNT = 20_000
+
+
+@define_case(timeout_seconds=150)
+def check_stock_replica_does_not_mix_two_branches_after_restore(context):
+    """Trigger: restore --route writes without archive_mode, and a restart of a replica that has no slot.
+
+    Control: archive_mode is on, so the restored branch has a timeline of its own.
+    """
+    cluster = context.start_cluster(*CLUSTER_FLAGS)
+    archive_flags = ("--set", "archive_mode=on", "--set", "archive_command=true")
+    cluster.create_database("shop", *(() if context.should_inject_fault else archive_flags))
+    uri = cluster.get_uri("shop", endpoint="writes")
+    run_query(uri, f"CREATE TABLE prices AS SELECT 1 AS price FROM generate_series(1, {PRICE_COUNT})")
+    run_query(uri, "CREATE TABLE orders (id int)")
+    replica = StockServer(context).copy_base_backup(uri)
+    (replica.data_directory / "standby.signal").touch()
+    replica.start_server(primary_conninfo=uri, wal_retrieve_retry_interval="300ms", archive_mode="off")
+
+    # The replica's next restartpoint then writes the mistake's pages, and has a redo position before the fork.
+    run_query(uri, "CHECKPOINT", "CREATE TABLE customers (id int)")
+    time.sleep(1.5)
+    target_time = format_time(time.time())
+    time.sleep(1.5)
+    # The restored branch issues these transactions' IDs again, and aborts the first.
+    run_query(uri, *["INSERT INTO customers VALUES (1)"] * 5, "UPDATE prices SET price = 0")
+    require_condition(
+        wait_until(lambda: try_query(replica.uri, SUM_PRICES) == [(0,)], 30), "the replica does not follow"
+    )
+    run_query(replica.uri, "CHECKPOINT")
+
+    cluster.require_command("restore", "shop", "--at", target_time, "--route", "writes")
+    run_query(uri, *[f"INSERT INTO orders SELECT generate_series(1, {ORDER_COUNT // 20})"] * 20)
+    time.sleep(5)
+    replica.stop_server()
+    replica.try_start()
+    run_query(uri, "INSERT INTO orders VALUES (0)")
+    is_following = wait_until(lambda: try_query(replica.uri, COUNT_ORDERS) == [(ORDER_COUNT + 1,)], 15)
+    replica_sum, primary_sum = try_query(replica.uri, SUM_PRICES), run_query(uri, SUM_PRICES)
+    assert_true(
+        not is_following or replica_sum == primary_sum,
+        f"the replica has every order of the restored branch, but {replica_sum=} and {primary_sum=}",
+    )
+    return f"{is_following=} {replica_sum=} {replica.read_log(2)}"
