@@ -159,7 +159,11 @@ impl Supervisor<'_> {
     }
 
     async fn wait_in_start_queue(&self, status: &StatusPublisher) -> StartPermit {
-        let mut permit = pin!(self.factory.start_queue.acquire_permit(self.spec.compute.is_test_branch));
+        // An endpoint can have moved to the branch since its server was assigned.
+        let endpoints = self.cluster.records.endpoints.list_records(&self.spec.branch.get_database());
+        let has_endpoint = endpoints.iter().any(|endpoint| endpoint.branch == self.spec.branch);
+        let mut permit =
+            pin!(self.factory.start_queue.acquire_permit(self.spec.compute.is_test_branch && !has_endpoint));
         if let Some(permit) = (&mut permit).now_or_never() {
             return permit;
         }

@@ -14,7 +14,7 @@ use crate::request::RequestId;
 use crate::sources::{self, ResolvedSource};
 use crate::template_records::TemplateRecord;
 use crate::tokens::{self, Caller};
-use crate::{computes, names, targets};
+use crate::{computes, names, release, targets};
 
 /// Keeps a branch record far below etcd's limit on the size of a request.
 const MAX_ANCESTOR_COUNT: usize = 1000;
@@ -29,11 +29,9 @@ pub async fn reserve_name(
     has_owner: bool,
 ) -> Result<Transaction> {
     names::validate_name("branch", name)?;
-    Ok(require_unused_name(controller, database, name).await?.put_record(&BranchNameRecord {
-        name: name.into(),
-        id,
-        has_owner,
-    }))
+    let transaction = require_unused_name(controller, database, name).await?;
+    release::release_branch_name(controller, database.id, name).await?;
+    Ok(transaction.put_record(&BranchNameRecord { name: name.into(), id, has_owner }))
 }
 
 /// Returns the conditions that no branch and no template has `name`.
@@ -56,19 +54,8 @@ pub async fn require_unused_name(
     Ok(Transaction::new().require_absent::<BranchNameRecord>(&key).require_absent::<TemplateRecord>(&key))
 }
 
-/// Resolves the target, and returns the transaction that validates the result against cleanup and pins it.
-pub async fn build_creation(
-    controller: &Controller,
-    database: &DatabaseRecord,
-    options: &CreateBranch,
-    owner: Option<String>,
-) -> Result<(Transaction, BranchId)> {
-    let parent = options.parent.as_deref().unwrap_or(WRITES_BRANCH);
-    let source = Box::pin(sources::resolve_source(controller, database, parent, options.target));
-    build_creation_from_source(controller, database, options, owner, source).await
-}
-
-/// Like [`build_creation`], but `source` replaces the parent and the target of `options`.
+/// Returns the transaction that validates `source` against cleanup and pins it. `source` replaces the parent and the target
+/// of `options`.
 pub async fn build_creation_from_source(
     controller: &Controller,
     database: &DatabaseRecord,
@@ -214,10 +201,12 @@ pub async fn delete_branch(
         let database = names::find_database(controller, database_name).await?;
         let branch = names::find_branch(controller, &database, name).await?;
         caller.check_owner(&branch)?;
+        controller.require_verified_clock().await?;
         Ok((build_deletion(controller, &database, &branch).await?, branch.id))
     };
     let branch = request.commit_once(controller, "delete", build_transaction).await?;
     computes::wait_for_stop(controller, &branch).await;
+    release::attempt_release(release::wait_for_release(controller, branch)).await;
     Ok(())
 }
 

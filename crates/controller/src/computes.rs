@@ -194,13 +194,18 @@ pub async fn wait_for_compute(controller: &Controller, branch: BranchId) -> Resu
 /// Returns the branch's running server, which it starts if necessary. The caches usually answer, so the server may have
 /// just stopped.
 pub async fn ensure_production_server(controller: &Controller, branch: BranchId) -> Result<RunningCompute> {
+    ensure_server(controller, branch, Priority::Production).await
+}
+
+/// Like `ensure_production_server`. A new server has `priority`, unless the branch has an endpoint.
+pub async fn ensure_server(controller: &Controller, branch: BranchId, priority: Priority) -> Result<RunningCompute> {
     if let Some(compute) = controller.computes.get_record(&branch)
         && let Some(status) = controller.compute_statuses.get_record(&(branch, compute.get_primary().id))
         && let Some(running) = RunningCompute::from_state(compute.get_primary(), &status.state)
     {
         return Ok(running);
     }
-    assign_compute(controller, branch, Priority::Production).await?;
+    assign_compute(controller, branch, priority).await?;
     wait_for_compute(controller, branch).await
 }
 

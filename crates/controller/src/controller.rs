@@ -1,6 +1,7 @@
 //! The clients and caches that all operations share.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use branchline_log::LogClient;
@@ -43,6 +44,8 @@ pub struct Controller {
     pub metadata: Metadata,
     pub log: LogClient,
     pub clock: ClusterClock,
+    /// Enough nodes have answered since the start, so one wrong clock no longer decides `clock`.
+    has_verified_clock: AtomicBool,
     pub reservations: Reservations,
     pub recent_faults: RecentFaults,
     pub observations: Observations,
@@ -75,6 +78,7 @@ impl Controller {
         test_assignment_pacer.set_missed_tick_behavior(MissedTickBehavior::Delay);
         Ok(Arc::new(Self {
             clock: ClusterClock::default(),
+            has_verified_clock: AtomicBool::new(false),
             reservations: Reservations::default(),
             recent_faults: RecentFaults::default(),
             observations: Observations::default(),
@@ -106,7 +110,19 @@ impl Controller {
 
     /// Returns the time for decisions that destroy data.
     pub fn get_cleanup_time(&self) -> Result<Timestamp> {
-        self.clock.get_slowest_time(self.nodes.list_records(&()).iter().map(|node| &node.value))
+        let time = self.clock.get_slowest_time(self.nodes.list_records(&()).iter().map(|node| &node.value))?;
+        self.has_verified_clock.store(true, Ordering::Relaxed);
+        Ok(time)
+    }
+
+    /// Call it before storing a time after which data is destroyed.
+    pub async fn require_verified_clock(&self) -> Result<()> {
+        if !self.has_verified_clock.load(Ordering::Relaxed) {
+            self.wait_for_clocks()
+                .await
+                .add_context(|| "this controller has not verified its clock since its start")?;
+        }
+        Ok(())
     }
 
     /// Waits briefly for the first probes, before which only the local clock is known.

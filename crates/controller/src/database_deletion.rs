@@ -6,7 +6,7 @@ use branchline_types::{DatabaseId, Error, Result, Timestamp};
 
 use crate::controller::Controller;
 use crate::request::RequestId;
-use crate::{computes, databases, names};
+use crate::{computes, databases, names, release};
 
 pub async fn delete_database(controller: &Controller, request: &RequestId, name: &str) -> Result<()> {
     let build_transaction = || async {
@@ -19,6 +19,7 @@ pub async fn delete_database(controller: &Controller, request: &RequestId, name:
                 "branch {path} is protected; run `branchline branch unprotect {path}` first"
             )));
         }
+        controller.require_verified_clock().await?;
         let transaction = Transaction::new()
             .require_unchanged(&database)
             .put_record(&DatabaseRecord { deleted_at: Some(controller.clock.get_time()), ..database.value.clone() })
@@ -28,6 +29,7 @@ pub async fn delete_database(controller: &Controller, request: &RequestId, name:
     };
     let database: DatabaseId = request.commit_once(controller, "delete", build_transaction).await?;
     computes::wait_for_stop(controller, &database).await;
+    release::attempt_release(release::release_database(controller, database)).await;
     Ok(())
 }
 
@@ -50,6 +52,11 @@ pub async fn undelete_database(
         })?;
         if controller.metadata.get_record::<DatabaseNameRecord>(new_name).await?.is_some() {
             return Err(Error::refused(format!("database {new_name} already exists; choose another name with --as")));
+        }
+        release::release_database_name(controller, new_name).await?;
+        if name != new_name {
+            // Afterwards, no record tells that its servers have served `name`.
+            release::release_database(controller, database.id).await?;
         }
         let transaction = Transaction::new()
             .require_unchanged(database)

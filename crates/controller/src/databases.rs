@@ -54,7 +54,7 @@ pub fn assign_settings<'a>(
 pub async fn check_name_is_free(controller: &Controller, name: &String) -> Result<()> {
     match controller.metadata.get_record::<DatabaseNameRecord>(name).await? {
         Some(_) => Err(Error::refused(format!("database {name} already exists"))),
-        None => Ok(()),
+        None => crate::release::release_database_name(controller, name).await,
     }
 }
 
@@ -220,6 +220,7 @@ pub async fn update_database(
             transaction = splits::add_splits(controller, transaction, database.id, shard_count).await?;
         }
         if database.retention_seconds != current.retention_seconds || changes.discard_history {
+            controller.require_verified_clock().await?;
             // History that cleanup no longer keeps may be gone, so a longer retention does not bring it back. That window
             // keeps moving until this transaction commits, so no horizon may advance after the time is read.
             let advance = controller.metadata.get_record::<HorizonAdvanceRecord>(&database.id).await?;

@@ -13,6 +13,7 @@ use crate::endpoint_transfer::LoginPolicy;
 use crate::endpoints::{self, WRITES_ENDPOINT};
 use crate::following_endpoints::is_created;
 use crate::limits::{check_range, validate_cache_bytes};
+use crate::records::ReplacedLoginsRecord;
 use crate::replicas::MAX_REPLICA_COUNT;
 use crate::request::RequestId;
 use crate::route_fence::AGENT_TIMEOUT;
@@ -61,7 +62,11 @@ async fn build_creation(
     if branch.id != writes.branch {
         computes::ensure_production_server(controller, branch.id).await?;
         dependency_checks::check_collations(controller, branch.id).await?;
-        let policy = LoginPolicy::from_flags(false, false);
+        // Another endpoint's clients depend on the logins that `--restore-logins` has kept.
+        let logins = metadata.get_record::<ReplacedLoginsRecord>(&branch.id).await?;
+        let keeps_logins = logins.is_some_and(|logins| logins.source_digest.is_none())
+            && existing.iter().any(|endpoint| endpoint.branch == branch.id);
+        let policy = LoginPolicy::from_flags(keeps_logins, false);
         endpoints::prepare_logins(controller, database, branch.id, policy, &request.get_preconditions()).await?;
     }
     // For a gateway that has missed the deletion, this is a move.

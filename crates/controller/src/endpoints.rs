@@ -87,7 +87,7 @@ pub async fn set_endpoint(
     options: &SetEndpoint,
 ) -> Result<Endpoint> {
     let login_policy = LoginPolicy::from_flags(options.restore_logins, options.force);
-    let left_behind = move_endpoint(controller, request, database, name, options, login_policy).await?;
+    let left_behind = move_endpoint(controller, request, database, name, options, None, login_policy).await?;
     let endpoint = find_endpoint(controller, database, name).await?;
     Ok(Endpoint { left_behind, ..crate::views::build_endpoint(controller, &endpoint).await? })
 }
@@ -102,12 +102,14 @@ fn format_route_step(name: &str) -> String {
 }
 
 /// Starts the branch's server, and then routes the endpoint to it. `login_policy` applies before the route changes.
+/// With `target`, it routes to that branch or fails, whatever the name in `options` has come to mean.
 pub async fn move_endpoint(
     controller: &Controller,
     request: &RequestId,
     database: &DatabaseRecord,
     name: &str,
     options: &SetEndpoint,
+    target: Option<BranchId>,
     login_policy: LoginPolicy,
 ) -> Result<Option<DivergedCommits>> {
     if let Some(diverged) = leave_lost_branch(controller, request, database, name, options).await? {
@@ -115,8 +117,9 @@ pub async fn move_endpoint(
         return Ok(Some(diverged));
     }
     let swaps = controller.timeline_swaps.subscribe();
-    let build_transaction =
-        || retry_while_fenced(|| build_route_change(controller, request, database, name, options, login_policy));
+    let build_transaction = || {
+        retry_while_fenced(|| build_route_change(controller, request, database, name, options, target, login_policy))
+    };
     let (previous_branch, endpoint) =
         request.commit_once(controller, &format_route_step(name), build_transaction).await?;
     let report_route = |error: Error| error.report_change(format!("changed the route of {name}"));
@@ -213,6 +216,7 @@ async fn build_route_change(
     database: &DatabaseRecord,
     name: &str,
     options: &SetEndpoint,
+    target: Option<BranchId>,
     login_policy: LoginPolicy,
 ) -> Result<(Transaction, (BranchId, EndpointRecord))> {
     if options.branch == WRITES_BRANCH {
@@ -220,7 +224,10 @@ async fn build_route_change(
     }
     let current = find_settled_endpoint(controller, database, name).await?;
     let preconditions = request.get_preconditions().require_unchanged(&current);
-    let branch = names::find_branch(controller, database, &options.branch).await?;
+    let branch = match target {
+        Some(id) => names::get_live_branch(controller, id).await?,
+        None => names::find_branch(controller, database, &options.branch).await?,
+    };
     crate::tokens::check_routable(database, &branch)?;
     let server = computes::ensure_production_server(controller, branch.id).await?;
     // A restore has made this check while its server warmed.

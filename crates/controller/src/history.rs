@@ -13,7 +13,8 @@ use branchline_types::{BranchId, Error, Lsn, Result, TableChange, Timestamp};
 use crate::api::{CommitRateChart, History, HistoryChange, HistoryEntry, HistoryQuery, HistoryRun};
 use crate::controller::Controller;
 use crate::first_shard::{call_first_shard, widen_xids};
-use crate::{names, targets};
+use crate::reassigned_names::{format_unique_name, has_ambiguous_name, has_had_writes};
+use crate::targets;
 
 const DEFAULT_LIMIT: usize = 50;
 pub const MAX_LIMIT: usize = 1000;
@@ -32,7 +33,7 @@ pub fn validate_query(
         return Err(Error::invalid_input(format!("since={since} is after until={until}")));
     }
     let oldest_time = targets::get_oldest_restorable_time(database, now);
-    let latest_time = now + MAX_CLOCK_SKEW;
+    let latest_time = now + targets::MAX_FUTURE_WAIT;
     let commit_times = query.since.map_or(oldest_time, |since| since.clamp(oldest_time, latest_time.max(oldest_time)))
         ..=query.until.map_or(latest_time, |until| until.min(latest_time));
     let has_filter = query.since.is_some() || query.until.is_some() || query.table.is_some() || query.xid.is_some();
@@ -155,9 +156,18 @@ fn merge_entries(commits: Vec<NotableCommit>, runs: Vec<BatchRun>) -> Vec<(Notab
     entries
 }
 
-/// Returns the name of `branch` or of its ancestor, whichever has made the commit that ends at `lsn`.
+/// Returns the name of `branch` or of its ancestor, whichever has made the commit that ends at `lsn`. If no name selects
+/// that ancestor, it returns that of `branch`, whose history has the commit too.
 fn get_origin_name(controller: &Controller, branch: &BranchRecord, lsn: Lsn) -> String {
-    branch.find_fork_after(lsn).map_or(branch.name.clone(), |fork| names::get_branch_name(controller, fork.branch))
+    let origin = branch.find_fork_after(lsn).and_then(|fork| controller.branches.get_record(&fork.branch));
+    let origin = origin.filter(|origin| {
+        origin.is_internal() || !has_ambiguous_name(controller, origin) || has_had_writes(controller, origin.id)
+    });
+    match origin {
+        Some(origin) if origin.is_internal() => origin.name.clone(),
+        Some(origin) => format_unique_name(controller, &origin),
+        None => format_unique_name(controller, branch),
+    }
 }
 
 fn locate_xid(branch: &BranchRecord, commit: &NotableCommit) -> LoggedXid {

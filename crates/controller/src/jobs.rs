@@ -4,12 +4,11 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use branchline_jobs::{
-    CancelJob, GetJobProgress, JOB_ID_LENGTH, JobStatus, JobTask, ReadJobOutput, RunJob, SnapshotId,
-    format_snapshot_prefix,
+    GetJobProgress, JOB_ID_LENGTH, JobStatus, JobTask, ReadJobOutput, RunJob, SnapshotId, format_snapshot_prefix,
 };
 use branchline_metadata::Transaction;
 use branchline_metadata::records::{BranchRecord, ComputeRecord, DatabaseRecord, Masking};
-use branchline_types::{BranchId, ComputeId, Error, ErrorKind, Lsn, NodeName, Result};
+use branchline_types::{BranchId, ComputeId, Error, Lsn, NodeName, Result};
 use futures::future::{join_all, try_join_all};
 use serde::de::DeserializeOwned;
 use serde_json::Value;
@@ -21,6 +20,7 @@ use crate::operation_records::OperationRecord;
 use crate::placement::Priority;
 use crate::request::RequestId;
 use crate::sources::ResolvedSource;
+use crate::tokens::Caller;
 use crate::{branches, computes, names, targets};
 
 const CALL_TIMEOUT: Duration = Duration::from_secs(10);
@@ -30,16 +30,85 @@ const OUTAGE_TIMEOUT: Duration = Duration::from_secs(120);
 const MAX_RESTART_COUNT: u32 = 20;
 /// Removes the branches that a failed controller has left.
 const SNAPSHOT_TTL_SECONDS: u64 = 2 * 86_400;
+const BRANCH_STEP: &str = "branch";
+const START_STEP: &str = "start";
 
 pub fn get_job_id(request_id: &str) -> String {
     request_id.chars().take(JOB_ID_LENGTH).collect()
 }
 
-pub async fn delete_snapshot(controller: &Controller, database: &DatabaseRecord, id: BranchId) -> Result<()> {
+/// Resolves `name` once for the whole request, so that a restarted job stays on the branch that `caller` was allowed.
+pub async fn resolve_branch(
+    controller: &Controller,
+    request: &RequestId,
+    caller: &Caller,
+    database: &DatabaseRecord,
+    name: &str,
+) -> Result<BranchId> {
+    let build_transaction = || async {
+        let branch = names::find_branch(controller, database, name).await?;
+        // A job's copies of a token's branch would run that token's code without its confinement.
+        if branch.owner.is_some() && caller.get_limited_token().is_some() {
+            return Err(Error::refused(format!(
+                "only an admin token can run a job on {name}, which belongs to a token"
+            )));
+        }
+        Ok((Transaction::new(), branch.id))
+    };
+    request.commit_once(controller, BRANCH_STEP, build_transaction).await
+}
+
+/// Returns the live branch of a job that is no masking. A controller of release 0.2.0 records only the name.
+pub async fn find_job_branch(
+    controller: &Controller,
+    database: &DatabaseRecord,
+    record: &OperationRecord,
+) -> Result<BranchRecord> {
+    let (_, name) = record.operation.get_job_target().ok_or_else(|| Error::internal("the operation has no job"))?;
+    let branch = match RequestId::new(record.request_id.clone()).load_outcome(controller, BRANCH_STEP).await? {
+        Some(id) => names::get_live_branch(controller, id).await?,
+        None => names::find_branch_without_waiting(controller, database, name).await?,
+    };
+    Ok(branch.value)
+}
+
+/// Returns the branch of [`resolve_branch`], for the operation of `request`.
+pub async fn load_branch(
+    controller: &Controller,
+    request: &RequestId,
+    database: &DatabaseRecord,
+    name: &str,
+) -> Result<BranchRecord> {
+    let id = resolve_branch(controller, request, &Caller(None), database, name).await?;
+    Ok(names::get_live_branch(controller, id).await?.value)
+}
+
+/// Tells whether an agent can have begun the job of `request`.
+pub async fn has_started(controller: &Controller, request: &RequestId) -> Result<bool> {
+    Ok(request.load_outcome::<()>(controller, START_STEP).await?.is_some())
+}
+
+pub fn report_restart(error: Error) -> Error {
+    error.report_change("an interrupted attempt of the job may have committed changes")
+}
+
+/// Tells whether `branch` is a snapshot of a running job, which opens sessions only on its own host.
+pub fn is_snapshot(controller: &Controller, branch: &BranchRecord) -> bool {
+    let operations = controller.operations.list_records(&branch.id.get_database());
+    let mut jobs = operations.iter().map(|record| get_job_id(&record.request_id));
+    branch.owner.is_none() && jobs.any(|job| branch.name.starts_with(&format_snapshot_prefix(&job)))
+}
+
+pub async fn delete_snapshot(
+    controller: &Controller,
+    request: &RequestId,
+    database: &DatabaseRecord,
+    id: BranchId,
+) -> Result<()> {
     while let Some(branch) = controller.metadata.get_record::<BranchRecord>(&id).await?
         && branch.deleted_at.is_none()
     {
-        controller.metadata.commit_transaction(branches::build_deletion(controller, database, &branch).await?).await?;
+        request.commit_transaction(controller, branches::build_deletion(controller, database, &branch).await?).await?;
     }
     Ok(())
 }
@@ -63,10 +132,15 @@ async fn list_masking_copies(controller: &Controller, database: &DatabaseRecord,
 }
 
 /// Deletes every temporary branch of `job`.
-pub async fn delete_snapshots(controller: &Controller, database: &DatabaseRecord, job: &str) -> Result<()> {
+pub async fn delete_snapshots(
+    controller: &Controller,
+    request: &RequestId,
+    database: &DatabaseRecord,
+    job: &str,
+) -> Result<()> {
     let (snapshots, copies) =
         tokio::try_join!(list_snapshots(controller, database, job), list_masking_copies(controller, database, job))?;
-    try_join_all(snapshots.into_values().chain(copies).map(|id| delete_snapshot(controller, database, id)))
+    try_join_all(snapshots.into_values().chain(copies).map(|id| delete_snapshot(controller, request, database, id)))
         .await
         .map(drop)
 }
@@ -80,6 +154,10 @@ struct Supervisor<'a> {
     task: JobTask,
     job: String,
     snapshots: BTreeMap<SnapshotId, BranchId>,
+    /// The server of the last call.
+    last_server: Option<ComputeId>,
+    /// The job can have started again: after its own failure, on another server, or after its agent's restart.
+    may_have_restarted: bool,
 }
 
 /// Runs `task` on the server of `branch`, with snapshots from the history of `source`.
@@ -93,10 +171,25 @@ pub async fn run_job<T: DeserializeOwned>(
 ) -> Result<(T, JobOutput)> {
     let job = get_job_id(&request.id);
     let snapshots = list_snapshots(controller, database, &job).await?;
-    let mut supervisor =
-        Supervisor { controller, request, database, source, branch, task, job: job.clone(), snapshots };
+    let mut supervisor = Supervisor {
+        controller,
+        request,
+        database,
+        source,
+        branch,
+        task,
+        job: job.clone(),
+        snapshots,
+        last_server: None,
+        may_have_restarted: false,
+    };
+    let commits_rows = request.get_operation().is_some_and(|record| record.operation.commits_rows());
+    if commits_rows {
+        request.commit_once(controller, START_STEP, || async { Ok((Transaction::new(), ())) }).await?;
+    }
     let result = supervisor.wait_for_result().await;
-    if let Err(error) = delete_snapshots(controller, database, &job).await {
+    let result = if commits_rows && supervisor.may_have_restarted { result.map_err(report_restart) } else { result };
+    if let Err(error) = delete_snapshots(controller, request, database, &job).await {
         tracing::warn!(%error, job, "a job's branches stay until their TTL ends");
     }
     let (value, node) = result?;
@@ -125,6 +218,7 @@ impl Supervisor<'_> {
             if !error.is_retryable() {
                 return Err(error);
             }
+            self.may_have_restarted |= self.last_server.is_some();
             tracing::info!(%error, job = self.job, "repeating a job");
             sleep(RESTART_DELAY).await;
         }
@@ -133,7 +227,8 @@ impl Supervisor<'_> {
     /// Returns the job's result once it has one.
     async fn advance_job(&mut self) -> Result<Option<Result<(Value, NodeName)>>> {
         let Self { controller, database, branch, .. } = *self;
-        let server = computes::ensure_production_server(controller, branch).await?;
+        let server = computes::ensure_server(controller, branch, Priority::TestBranch).await?;
+        self.may_have_restarted |= self.last_server.replace(server.id).is_some_and(|last| last != server.id);
         let (job, task, snapshots) = (self.job.clone(), self.task.clone(), self.snapshots.clone());
         let call = RunJob { job, branch, compute: server.id, task, snapshots };
         let needed_snapshots = match controller.call_node(&server.node, &call, CALL_TIMEOUT).await? {
@@ -144,7 +239,8 @@ impl Supervisor<'_> {
             JobStatus::Running { needed_snapshots } => needed_snapshots,
         };
         let unused = self.snapshots.iter().filter(|(id, _)| !needed_snapshots.contains_key(id));
-        let deletions: Vec<_> = unused.map(|(_, &id)| delete_snapshot(controller, database, id)).collect();
+        let deletions: Vec<_> =
+            unused.map(|(_, &id)| delete_snapshot(controller, self.request, database, id)).collect();
         let creations: Vec<_> =
             needed_snapshots.iter().map(|(&id, &lsn)| self.ensure_snapshot(id, lsn, &server.node)).collect();
         let (_, branches) = tokio::try_join!(try_join_all(deletions), try_join_all(creations))?;
@@ -194,8 +290,8 @@ async fn describe_job(controller: &Controller, database: &DatabaseRecord, record
     let (id, branch) = if record.operation.get_template().is_some() {
         (list_masking_copies(controller, database, &call.job).await.ok()?.pop(), name.to_owned())
     } else {
-        let branch = names::find_branch_without_waiting(controller, database, name).await.ok()?;
-        (Some(branch.id), branch.value.name)
+        let branch = find_job_branch(controller, database, record).await.ok()?;
+        (Some(branch.id), branch.name)
     };
     let progress = async { computes::call_agent(controller, id?, &call, CALL_TIMEOUT).await.ok()?? }.await;
     Some(Job { id: call.job, command: command.into(), branch, started_at: record.changed_at, progress })
@@ -209,33 +305,6 @@ pub async fn list_jobs(controller: &Controller, database: &DatabaseRecord) -> Re
         .into_iter()
         .flatten()
         .collect())
-}
-
-/// What the job has committed stays.
-pub async fn cancel_job(
-    controller: &Controller,
-    request: &RequestId,
-    database: &DatabaseRecord,
-    job: &str,
-) -> Result<()> {
-    let build_transaction = || async {
-        let records = controller.metadata.list_known_records::<OperationRecord>(&database.id).await?;
-        let record = records.iter().find(|record| record.outcome.is_none() && get_job_id(&record.request_id) == job);
-        let target = record.and_then(|record| Some((record, record.operation.get_job_target()?.1)));
-        let (record, branch) =
-            target.ok_or_else(|| Error::not_found(format!("{} has no running job {job}", database.name)))?;
-        let outcome = Some(Err(Error::internal(format!("job {job} was canceled"))));
-        let canceled = OperationRecord { outcome, changed_at: controller.clock.get_time(), ..record.value.clone() };
-        Ok((Transaction::new().require_unchanged(record).put_record(&canceled), branch.to_owned()))
-    };
-    let branch: String = request.commit_once(controller, "cancel", build_transaction).await?;
-    match names::find_branch_without_waiting(controller, database, &branch).await {
-        Err(error) if error.kind == ErrorKind::NotFound => {}
-        result => {
-            _ = computes::call_agent(controller, result?.id, &CancelJob { job: job.into() }, CALL_TIMEOUT).await?
-        }
-    }
-    delete_snapshots(controller, database, job).await
 }
 
 pub async fn read_output(

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use branchline_metadata::records::OPERATIONS_TABLE;
 use branchline_metadata::{Versioned, define_record};
-use branchline_types::{BranchId, DatabaseId, Result, Timestamp};
+use branchline_types::{BranchId, DatabaseId, Error, Result, Timestamp};
 use serde::{Deserialize, Serialize};
 
 use crate::api::{
@@ -29,6 +29,13 @@ define_record!(OperationRecord, OPERATIONS_TABLE, (DatabaseId, String), |record|
     record.database,
     record.request_id.clone()
 ));
+
+impl OperationRecord {
+    /// After any other outcome, a retry of the request submits the operation again.
+    pub fn has_final_outcome(&self) -> bool {
+        self.outcome.as_ref().is_some_and(|outcome| !outcome.as_ref().is_err_and(Error::is_retryable))
+    }
+}
 
 /// The names in a route change are resolved when it runs, after the changes that precede it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -60,6 +67,11 @@ impl Operation {
             | Self::RestoreTable { .. }
             | Self::MaskTemplate { .. } => false,
         }
+    }
+
+    /// Tells whether the operation runs a job that commits on a branch of the user.
+    pub fn commits_rows(&self) -> bool {
+        matches!(self, Self::RestoreTable { .. } | Self::Revert { options: RevertTransactions { apply: true, .. }, .. })
     }
 
     /// The operations of one template run one at a time.

@@ -24,7 +24,7 @@ const RESERVATION_LIFETIME: Duration = Duration::from_secs(5);
 pub enum Priority {
     Production,
     TestBranch,
-    /// A test branch's server that already runs, and so may use the reserved capacity.
+    /// A test branch's server that already runs, and so may use the reserved capacity of its own host.
     MovingTestBranch,
 }
 
@@ -213,9 +213,11 @@ fn rank_agents_beside(
     reservations: &[(NodeName, CacheDemand)],
     peers: &[&NodeName],
 ) -> Result<Vec<NodeName>> {
-    let capacity = match priority {
-        Priority::Production | Priority::MovingTestBranch => controller.config.max_computes_per_agent,
-        Priority::TestBranch => controller.config.max_computes_per_agent * TEST_BRANCH_CAPACITY_PERCENT / 100,
+    let full_capacity = controller.config.max_computes_per_agent;
+    let capacity = if priority == Priority::Production {
+        full_capacity
+    } else {
+        full_capacity * TEST_BRANCH_CAPACITY_PERCENT / 100
     };
     let Candidates(mut agents) = Candidates::load(controller, NodeRole::ComputeAgent);
     if agents.is_empty() {
@@ -227,7 +229,15 @@ fn rank_agents_beside(
     }
     let reserved_counts = count_occurrences(reservations.iter().map(|(node, _)| node));
     agents.iter_mut().for_each(|(node, compute_count)| *compute_count += reserved_counts.get(node).unwrap_or(&0));
-    agents.retain(|(_, compute_count)| *compute_count < capacity);
+    let computes = controller.computes.list_records(&());
+    let arrival_counts = count_occurrences(computes.iter().filter_map(|compute| {
+        Some(&compute.get_replacement()?.spec.node).filter(|node| **node != compute.get_primary().node)
+    }));
+    agents.retain(|(node, compute_count)| match priority {
+        Priority::Production => *compute_count < capacity,
+        Priority::MovingTestBranch if avoided_node == Some(node) => *compute_count < full_capacity,
+        _ => compute_count + arrival_counts.get(node).unwrap_or(&0) < capacity,
+    });
     if agents.is_empty() {
         return Err(Error::refused(format!(
             "every compute agent runs its limit of {capacity} servers; delete branches or add an agent"
@@ -249,7 +259,6 @@ fn rank_agents_beside(
             || controller.recent_faults.has_recent_failure(node)
             || has_host_fault(controller, node)
     };
-    let computes = controller.computes.list_records(&());
     let is_running = |compute: &ComputeRecord| {
         let status = controller.compute_statuses.get_record(&(compute.branch, compute.get_primary().id));
         status.is_some_and(|status| matches!(status.state, ComputeState::Running { .. }))

@@ -27,9 +27,11 @@ impl Reservations {
         let mut changes = computes.subscribe_changes();
         loop {
             if let Change::Put(compute) = changes.recv().await.expect("the cache outlives this call") {
-                self.0
-                    .lock()
-                    .retain(|branch, (node, ..)| (*branch, &*node) != (compute.branch, &compute.get_primary().node));
+                let is_recorded = |node: &NodeName| {
+                    compute.get_primary().node == *node
+                        || compute.get_replacement().is_some_and(|new| new.spec.node == *node)
+                };
+                self.0.lock().retain(|branch, (node, ..)| *branch != compute.branch || !is_recorded(node));
             }
         }
     }

@@ -54,19 +54,13 @@ pub async fn restore_branch(
         writes_source = records.iter().any(|endpoint| !endpoint.is_read_only).then_some(writes.branch);
     }
     let build_transaction = || async {
-        // A copy of a token's branch could serve an endpoint, and so put that token's writes into production.
-        if !is_admin && is_owned_by_token(controller, database, source_name).await? {
-            return Err(Error::refused(format!(
-                "only an admin token can restore {source_name}, which belongs to a token"
-            )));
-        }
         if let Some(source) = writes_source.filter(|_| !options.force) {
             endpoint_transfer::check_source(controller, database, source).await?;
         }
         let name = options.name.clone().unwrap_or_else(|| generate_name(controller));
         let creation =
             CreateBranch { name, parent: Some(source_name.into()), target: options.target, ..CreateBranch::default() };
-        build_started_branch(controller, database, &creation).await
+        build_started_branch(controller, database, &creation, is_admin).await
     };
     let branch = request.commit_once(controller, "create", build_transaction).await?;
     let routing =
@@ -91,13 +85,6 @@ async fn describe_restored_state(controller: &Controller, branch: BranchId) -> R
     let lsn = controller.metadata.get_required::<BranchRecord>(&branch).await?.ancestry[0].position.lsn;
     let fork = first_shard::call_first_shard(controller, branch.get_database(), &DescribeFork { branch, lsn }).await?;
     Ok(RestoredState { last_commit_second: fork.last_commit_second, needs_base_backup: fork.has_undone_file_removal })
-}
-
-async fn is_owned_by_token(controller: &Controller, database: &DatabaseRecord, name: &str) -> Result<bool> {
-    match names::find_branch_without_waiting(controller, database, name).await {
-        Err(error) if error.kind == ErrorKind::NotFound => Ok(false),
-        result => Ok(result?.owner.is_some()),
-    }
 }
 
 async fn route_to_branch(
@@ -145,7 +132,17 @@ async fn route_to_branch(
                 )));
             }
         }
-        match endpoints::move_endpoint(controller, request, database, endpoint, &route, LoginPolicy::Prepared).await {
+        match endpoints::move_endpoint(
+            controller,
+            request,
+            database,
+            endpoint,
+            &route,
+            Some(branch),
+            LoginPolicy::Prepared,
+        )
+        .await
+        {
             // A refusal promises that nothing has changed.
             Err(error) if error.kind == ErrorKind::Refused => {
                 return Err(Error::internal(format!(
@@ -164,10 +161,20 @@ async fn build_started_branch(
     controller: &Controller,
     database: &DatabaseRecord,
     creation: &CreateBranch,
+    is_admin: bool,
 ) -> Result<(Transaction, BranchId)> {
+    let name = creation.parent.as_deref().unwrap_or(WRITES_BRANCH);
+    let resolve_source = Box::pin(async {
+        let source = sources::resolve_source(controller, database, name, creation.target).await?;
+        // A copy of a token's branch could serve an endpoint, and so put that token's writes into production.
+        if !is_admin && source.branch.owner.is_some() {
+            return Err(Error::refused(format!("only an admin token can restore {name}, which belongs to a token")));
+        }
+        Ok(source)
+    });
     let (built, source) = tokio::join!(
-        branches::build_creation(controller, database, creation, None),
-        sources::find_branch_with_history(controller, database, creation.parent.as_deref().unwrap_or(WRITES_BRANCH))
+        branches::build_creation_from_source(controller, database, creation, None, resolve_source),
+        sources::find_branch_with_history(controller, database, name)
     );
     let (transaction, branch) = built?;
     let source = source?.value;

@@ -17,7 +17,7 @@ use crate::api::{
 use crate::controller::Controller;
 use crate::request::RequestId;
 use crate::sources::Production;
-use crate::{first_shard, history, jobs, names, targets};
+use crate::{first_shard, history, jobs, reassigned_names, targets};
 
 const MAX_XID_COUNT: usize = 10_000;
 const MAX_JOB_COUNT: usize = 16;
@@ -49,7 +49,7 @@ pub fn validate_reversal(options: &RevertTransactions) -> Result<()> {
 
 /// The transactions that a request names.
 struct Selection {
-    /// The branch that the name means now.
+    /// The branch that the name meant when the request began.
     branch: BranchRecord,
     /// A branch whose history has the commits. It differs only for those that `writes` has left behind.
     source: BranchRecord,
@@ -59,12 +59,13 @@ struct Selection {
 
 async fn select_transactions(
     controller: &Controller,
+    request: &RequestId,
     database: &DatabaseRecord,
     name: &str,
     xids: &[u64],
     run: Option<u64>,
 ) -> Result<Selection> {
-    let branch = names::find_branch(controller, database, name).await?.value;
+    let branch = jobs::load_branch(controller, request, database, name).await?;
     let production = &Production::load_without_waiting(controller, database).await?;
     let named_branch = &branch;
     let search_commit = |xid: u64| async move {
@@ -74,6 +75,8 @@ async fn select_transactions(
             if origin.id != source.id && targets::find_commit(controller, database, &source, xid).await?.is_none() {
                 source = origin;
             }
+        } else {
+            Box::pin(reassigned_names::check_xid(controller, database, &source, xid)).await?;
         }
         let query = HistoryQuery { xid: run.is_none().then_some(xid), run, ..HistoryQuery::default() };
         let entries = Box::pin(history::search_history(controller, database, &source, query)).await?.transactions;
@@ -187,7 +190,7 @@ pub async fn diff_transactions(
     name: &str,
     options: &DiffTransactions,
 ) -> Result<Diff> {
-    let selection = select_transactions(controller, database, name, &options.xids, options.run).await?;
+    let selection = select_transactions(controller, request, database, name, &options.xids, options.run).await?;
     if let Some((entry, change)) = find_table_loss(&selection) {
         return Err(Error::refused(format!(
             "transaction {0} ran {1} on {2}, which logs no rows; `branchline table restore --before-xid {0}` brings them back",
@@ -213,7 +216,7 @@ pub async fn revert_transactions(
     name: &str,
     options: &RevertTransactions,
 ) -> Result<Reversal> {
-    let selection = select_transactions(controller, database, name, &options.xids, options.run).await?;
+    let selection = select_transactions(controller, request, database, name, &options.xids, options.run).await?;
     let Selection { branch, source, .. } = &selection;
     if source.id != branch.id {
         return Err(Error::refused(format!(

@@ -14,6 +14,7 @@ use tokio::time::Instant;
 
 use crate::controller::{Controller, RETRY_DELAY};
 use crate::observer::{assess_unconfirmed_server, check_own_link};
+use crate::release::wait_for_clean_stop;
 
 /// A server that does not confirm a route change within this time is fenced and restarted, once it is lost.
 pub const AGENT_TIMEOUT: Duration = Duration::from_secs(3);
@@ -21,6 +22,8 @@ pub const AGENT_TIMEOUT: Duration = Duration::from_secs(3);
 const LAST_ATTEMPT_TIMEOUT: Duration = Duration::from_millis(500);
 /// Exceeds the time for which an agent's statement waits for a lock.
 const CONDITIONAL_CALL_TIMEOUT: Duration = Duration::from_secs(15);
+/// Later route changes wait for as long as a previous branch, which was deleted meanwhile, saves its unlogged rows.
+const CLEAN_STOP_TIMEOUT: Duration = Duration::from_secs(30);
 pub const MAX_COMMIT_TIMEOUT: Duration = Duration::from_secs(3600);
 
 /// Returns once no previous target of `endpoint` serves it, unless the endpoint has returned to that target.
@@ -93,6 +96,8 @@ async fn confirm_or_fence<C: Call<Response = ()>>(
                 continue;
             }
             tracing::warn!(%error, %branch, "a server did not confirm a route change");
+        } else {
+            wait_for_clean_stop(controller, branch, CLEAN_STOP_TIMEOUT).await?;
         }
         let key = endpoint.get_key();
         let (current, log) = tokio::try_join!(

@@ -12,6 +12,7 @@ use tokio::sync::Semaphore;
 use crate::api::{CreateBranch, DiffSchemas, SchemaChange, SchemaDiff};
 use crate::controller::Controller;
 use crate::placement::{self, Priority};
+use crate::request::RequestId;
 use crate::tokens::Caller;
 use crate::{branches, computes, jobs, sources};
 
@@ -80,7 +81,8 @@ pub async fn diff_schemas(
         controller.call_node(&server.node, &call, COMPARISON_TIMEOUT).await
     };
     let result = comparison.await;
-    let delete_copy = |id| jobs::delete_snapshot(controller, database, id);
+    let request = RequestId::generate();
+    let delete_copy = |id| jobs::delete_snapshot(controller, &request, database, id);
     if let Err(error) = tokio::try_join!(delete_copy(base), delete_copy(branch)) {
         tracing::warn!(%error, "the copies of a schema comparison stay until their TTL ends");
     }

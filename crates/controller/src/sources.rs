@@ -14,12 +14,12 @@ use branchline_rpc::calls::history::GetNextXid;
 use branchline_types::{BranchId, Error, ErrorKind, ForkPoint, Lsn, Result, ResultExt, Timestamp};
 use futures::{StreamExt, TryStreamExt, stream};
 
-use crate::api::{Target, WRITES_BRANCH};
+use crate::api::{BRANCH_ID_SEPARATOR, Target, WRITES_BRANCH};
 use crate::controller::Controller;
 use crate::names::{find_endpoint, wait_for_settled_writes};
 use crate::template_records::find_current_version;
 use crate::writes_history::WritesHistory;
-use crate::{computes, first_shard, history, names, targets};
+use crate::{computes, first_shard, history, names, reassigned_names, targets};
 
 pub const MAX_CONCURRENT_BRANCHES: usize = 16;
 /// An earlier branch of `writes` can stay unreadable for the whole retention, if it was deleted with a damaged log.
@@ -86,6 +86,9 @@ async fn resolve_retained_source(
         target => target,
     };
     let ancestry = targets::resolve_target(controller, database, &branch, target).await?;
+    if writes.is_none() && !is_present && name == branch.name {
+        Box::pin(reassigned_names::check_target(controller, database, &branch, target, &ancestry[0])).await?;
+    }
     Ok(ResolvedSource { branch, ancestry, target, writes })
 }
 
@@ -127,7 +130,7 @@ pub async fn find_branch_or_template(
         false => find_branch_with_history(controller, database, name).await,
     };
     let is_absent = |result: &Result<_>| result.as_ref().is_err_and(|error| error.kind == ErrorKind::NotFound);
-    if !is_absent(&branch) || name == WRITES_BRANCH {
+    if !is_absent(&branch) || name == WRITES_BRANCH || name.contains(BRANCH_ID_SEPARATOR) {
         return branch;
     }
     let version = find_current_version(controller, database, name).await;
@@ -135,19 +138,23 @@ pub async fn find_branch_or_template(
 }
 
 /// Like [`names::find_branch`], but a name that is not in use also means the one deleted branch of `writes` that had it.
+/// `NAME@ID` selects among several of those.
 pub async fn find_branch_with_history(
     controller: &Controller,
     database: &DatabaseRecord,
     name: &str,
 ) -> Result<Versioned<BranchRecord>> {
     let error = match names::find_branch(controller, database, name).await {
+        _ if name.contains(BRANCH_ID_SEPARATOR) => {
+            Error::not_found(format!("{}/{name} has not had writes within the retention", database.name))
+        }
         Err(error) if error.kind == ErrorKind::NotFound => error,
         result => return result,
     };
     let production = Production::load_without_waiting(controller, database).await?;
     let mut branches =
         production.load_branches(&production.history.list_branches_since(production.oldest_time)).await?;
-    branches.retain(|branch| branch.name == name);
+    branches.retain(|branch| branch.name == name || reassigned_names::format_name_with_id(branch) == name);
     if let Ok([branch]) = <[_; 1]>::try_from(branches) { Ok(branch) } else { Err(error) }
 }
 
@@ -190,7 +197,8 @@ impl<'a> Production<'a> {
     }
 
     fn describe_branch(&self, branch: &BranchRecord) -> String {
-        format!("{}/{}{}", self.database.name, branch.name, if branch.deleted_at.is_some() { " (deleted)" } else { "" })
+        let name = reassigned_names::format_unique_name(self.controller, branch);
+        format!("{}/{name}{}", self.database.name, if branch.deleted_at.is_some() { " (deleted)" } else { "" })
     }
 
     fn build_refusal(&self, problem: String, candidates: impl Iterator<Item = String>) -> Error {

@@ -8,7 +8,7 @@ use branchline_types::Result;
 use crate::api::{RestoreTable, TableRestore};
 use crate::controller::Controller;
 use crate::request::RequestId;
-use crate::{jobs, names, reversals, sources};
+use crate::{jobs, reversals, sources};
 
 pub async fn restore_table(
     controller: &Controller,
@@ -18,7 +18,8 @@ pub async fn restore_table(
     options: &RestoreTable,
 ) -> Result<TableRestore> {
     let source = sources::resolve_source(controller, database, name, options.target).await?;
-    let branch = names::find_branch(controller, database, name).await?.value;
+    // It follows the resolution, so it fails if that has read a successor of the job's branch.
+    let branch = jobs::load_branch(controller, request, database, name).await?;
     let RestoreTable { table, copy_name, job_count, .. } = options.clone();
     let lsn = source.ancestry[0].position.lsn;
     let task = TableRestoreTask { lsn, table, copy_name, database: options.database.clone(), job_count };

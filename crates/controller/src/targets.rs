@@ -15,8 +15,9 @@ use crate::controller::{Controller, retry_until_timeout};
 use crate::time_barrier::close_and_resolve_time;
 
 const LOG_TIMEOUT: Duration = Duration::from_secs(30);
-/// A target this little ahead of the controller's clock was read from another node's clock, and is awaited.
-const MAX_FUTURE_WAIT: Duration = MAX_CLOCK_SKEW;
+/// A target this little ahead of the controller's clock was read from another node's clock, and is awaited. Each of the two
+/// clocks can deviate by `MAX_CLOCK_SKEW`.
+pub const MAX_FUTURE_WAIT: Duration = MAX_CLOCK_SKEW.saturating_mul(2);
 
 pub fn get_oldest_restorable_time(database: &DatabaseRecord, now: Timestamp) -> Timestamp {
     database.history_start.max(now - Duration::from_secs(database.retention_seconds))

@@ -7,24 +7,21 @@ use std::collections::HashSet;
 use std::time::Duration;
 
 use branchline_gateway::WRITES_ENDPOINT;
-use branchline_metadata::records::{BranchNameRecord, BranchRecord, DatabaseRecord, EndpointRecord, LogRecord};
+use branchline_metadata::records::{BranchNameRecord, BranchRecord, DatabaseRecord, EndpointRecord};
 use branchline_metadata::{Transaction, Versioned};
 use branchline_rpc::calls::gateway::SyncBranchName;
 use branchline_types::{BranchId, Error, ErrorKind, Result};
-use tokio::time::{Instant, sleep};
 
 use crate::api::CreateBranch;
 use crate::controller::Controller;
 use crate::endpoints::call_gateways;
+use crate::release::wait_for_release;
 use crate::request::RequestId;
 use crate::sources::{self, ResolvedSource};
 use crate::token_limits::{self, LimitedChange};
 use crate::tokens::{Caller, TokenRecord};
-use crate::{branches, names};
+use crate::{branches, names, reassigned_names};
 
-/// A server that has not closed its log after this time is fenced.
-const RELEASE_TIMEOUT: Duration = Duration::from_secs(1);
-const RELEASE_POLL_INTERVAL: Duration = Duration::from_millis(10);
 const GATEWAY_TIMEOUT: Duration = Duration::from_secs(1);
 const BACKUP_TIMEOUT: Duration = Duration::from_secs(20);
 
@@ -81,6 +78,7 @@ async fn build_replacement(
     source: impl Future<Output = Result<ResolvedSource>>,
 ) -> Result<(Transaction, BranchRecord)> {
     check_test_branch(controller, database, previous).await?;
+    controller.require_verified_clock().await?;
     branches::validate_creation(options, owner.is_some())?;
     let (deletion, source) = tokio::try_join!(branches::build_tombstone(controller, database, previous), source)?;
     if options.replace {
@@ -99,20 +97,6 @@ async fn build_replacement(
         branch.token_logins = previous.token_logins.clone();
     }
     Ok((transaction, branch))
-}
-
-/// Returns once the server of the deleted `branch` can neither commit nor start a statement.
-async fn wait_for_release(controller: &Controller, branch: BranchId) -> Result<()> {
-    let deadline = Instant::now() + RELEASE_TIMEOUT;
-    while let Some(log) = controller.metadata.get_record::<LogRecord>(&branch).await?
-        && log.get_open_epoch().is_some()
-    {
-        if Instant::now() > deadline {
-            return controller.log.fence_writer(&log).await.map(drop);
-        }
-        sleep(RELEASE_POLL_INTERVAL).await;
-    }
-    Ok(())
 }
 
 /// Returns once no client can use `previous_branch`, and the loss of etcd cannot bring it back.
@@ -144,6 +128,9 @@ pub async fn create_branch(
     let options =
         &CreateBranch { ttl_seconds: token_limits::limit_ttl(caller, options.ttl_seconds)?, ..options.clone() };
     names::validate_name("branch", &options.name)?;
+    if options.ttl_seconds.is_some() {
+        controller.require_verified_clock().await?;
+    }
     let build_transaction = || async {
         let previous = match options.replace {
             true => match names::find_branch(controller, database, &options.name).await {
@@ -238,6 +225,7 @@ pub async fn set_ttl(
         caller.check_owner(&branch)?;
         if ttl_seconds.is_some() {
             check_test_branch(controller, database, &branch).await?;
+            controller.require_verified_clock().await?;
         }
         branch.value.expires_at = ttl_seconds.map(|ttl| controller.clock.get_time() + Duration::from_secs(ttl));
         Ok((Transaction::new().require_unchanged(&branch).put_record(&branch.value), branch.id))
@@ -262,9 +250,12 @@ pub async fn undelete_branch(
             return Err(Error::refused(format!("branch {}/{name} already exists; pass --as NAME", database.name)));
         }
         let now = controller.clock.get_time();
-        branches
-            .retain(|branch| branches::get_undelete_deadline(database, branch).is_some_and(|deadline| now <= deadline));
-        let latest = branches.iter().max_by_key(|branch| (caller.check_owner(branch).is_ok(), branch.deleted_at));
+        let is_undeletable =
+            |branch: &&Versioned<_>| branches::get_undelete_deadline(database, branch).is_some_and(|end| now <= end);
+        let latest = branches
+            .iter()
+            .filter(is_undeletable)
+            .max_by_key(|branch| (caller.check_owner(branch).is_ok(), branch.deleted_at));
         let branch = latest.ok_or_else(|| {
             Error::refused(format!(
                 "no branch {}/{name} was deleted within the shorter of 24 hours and the retention",
@@ -275,6 +266,11 @@ pub async fn undelete_branch(
         let has_owner = branch.owner.is_some();
         branches::validate_creation(&CreateBranch { name: new_name.into(), ..CreateBranch::default() }, has_owner)?;
         let transaction = branches::reserve_name(controller, database, new_name, branch.id, has_owner).await?;
+        if name != new_name {
+            // Afterwards, no record tells that its server has served `name`.
+            wait_for_release(controller, branch.id).await?;
+            reassigned_names::reparent_children(controller, branch, &branches).await?;
+        }
         let mut expires_at = branch.expires_at.filter(|expires_at| *expires_at > now);
         if let (None, Some(owner)) = (expires_at, &branch.owner) {
             let record = controller.metadata.get_record::<TokenRecord>(owner).await?;

@@ -12,7 +12,7 @@ use branchline_types::{BranchId, Error, Lsn, Result};
 use parking_lot::Mutex;
 use serde::Serialize;
 use tokio::sync::watch;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 use tokio_postgres::Client;
 
 use crate::SnapshotId;
@@ -21,6 +21,9 @@ use crate::session::{confine_session, roll_back_prepared_transactions};
 const SERVER_START_TIMEOUT: Duration = Duration::from_secs(60);
 const SERVER_POLL_INTERVAL: Duration = Duration::from_millis(10);
 const OUTPUT_PAGE_BYTES: usize = 1 << 20;
+const TERMINATION_TIMEOUT: Duration = Duration::from_secs(5);
+/// A later backend can get the same PID.
+const SESSION_ID_SQL: &str = "pg_catalog.concat(pid, ' ', EXTRACT(epoch FROM backend_start))";
 
 #[async_trait::async_trait]
 pub trait SessionSource: Send + Sync {
@@ -54,17 +57,55 @@ pub struct JobContext {
     pub(crate) state: watch::Sender<JobState>,
     pub(crate) progress: Mutex<String>,
     output: Mutex<BufWriter<File>>,
+    /// The sessions on `branch` that may still exist, as `SESSION_ID_SQL` identifies them.
+    session_ids: Mutex<Vec<String>>,
 }
 
 impl JobContext {
     pub(crate) fn new(id: String, branch: BranchId, host: JobHost) -> Result<Self> {
         let output = Mutex::new(BufWriter::new(tempfile::tempfile_in(&host.directory)?));
-        Ok(Self { id, branch, host, state: watch::Sender::default(), progress: Mutex::default(), output })
+        Ok(Self {
+            id,
+            branch,
+            host,
+            state: watch::Sender::default(),
+            progress: Mutex::default(),
+            output,
+            session_ids: Mutex::default(),
+        })
     }
 
     /// Connects to the server of the job's branch.
     pub async fn open_session(&self, database: Option<&str>) -> Result<Client> {
-        confine_session(self.host.sessions.open_session(self.branch, database).await?).await
+        let client = confine_session(self.host.sessions.open_session(self.branch, database).await?).await?;
+        let query =
+            format!("SELECT {SESSION_ID_SQL} FROM pg_catalog.pg_stat_get_activity(pg_catalog.pg_backend_pid())");
+        let row = client.query_one(&query, &[]).await.map_err(Error::unavailable)?;
+        self.session_ids.lock().push(row.get(0));
+        Ok(client)
+    }
+
+    /// Returns once no session of the job exists on its branch. A statement outlives its dropped client, with its locks.
+    pub(crate) async fn end_sessions(&self) -> Result<()> {
+        let ids = self.session_ids.lock().clone();
+        if ids.is_empty() {
+            return Ok(());
+        }
+        let terminate_backends = async {
+            let client = self.host.sessions.open_session(self.branch, None).await?;
+            let query = format!(
+                "SELECT pg_catalog.pg_terminate_backend(pid) FROM pg_catalog.pg_stat_get_activity(NULL)
+                WHERE {SESSION_ID_SQL} OPERATOR(pg_catalog.=) ANY ($1)"
+            );
+            while !client.query(&query, &[&ids]).await.map_err(Error::unavailable)?.is_empty() {
+                sleep(SERVER_POLL_INTERVAL).await;
+            }
+            self.session_ids.lock().clear();
+            Ok(())
+        };
+        let result = timeout(TERMINATION_TIMEOUT, terminate_backends).await;
+        result
+            .map_err(|_| Error::unavailable(format!("the job's sessions did not end within {TERMINATION_TIMEOUT:?}")))?
     }
 
     /// Requests a branch at the last record boundary at or before `lsn`. Its server starts in the background.

@@ -4,7 +4,7 @@
 //! and the controller keeps one temporary branch for each, with a server on the same agent.
 //!
 //! A job has no durable state here. After a failover, a swap or an `Unavailable` error it starts again from the beginning,
-//! so it must be idempotent. Cancellation drops its future.
+//! so it must be idempotent. Cancellation drops its future, and ends its sessions.
 
 mod context;
 mod protocol;

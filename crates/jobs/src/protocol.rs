@@ -66,7 +66,7 @@ pub struct GetJobProgress {
 }
 define_call!(GetJobProgress => Option<String>);
 
-/// Returns once the job has stopped.
+/// Returns once the job has stopped and released its locks. This agent does not start it again.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct CancelJob {
     pub job: String,

@@ -1,11 +1,11 @@
 //! The jobs of one agent.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use branchline_rpc::isolate_panic;
-use branchline_types::{ComputeId, Error, Result};
+use branchline_types::{BranchId, ComputeId, Error, Result};
 use parking_lot::Mutex;
 use serde_json::Value;
 use tokio::sync::Notify;
@@ -17,6 +17,8 @@ use crate::{CancelJob, GetJobProgress, JobContext, JobHost, JobStatus, JobTask, 
 const MAX_POLL_DURATION: Duration = Duration::from_millis(500);
 /// A job that gets no call for this long is canceled, and its output is deleted.
 const ABANDONMENT_TIMEOUT: Duration = Duration::from_secs(120);
+/// It outlasts a controller that is paused between the cancellation and its record.
+const CANCELLATION_LIFETIME: Duration = Duration::from_secs(86_400);
 
 struct Job {
     compute: ComputeId,
@@ -25,9 +27,18 @@ struct Job {
     calls: Notify,
 }
 
+/// An ID and a branch. Each attempt of a masking has its own branch, and a deposed leader can still call for an old one.
+type JobKey = (String, BranchId);
+
 #[derive(Clone, Default)]
 pub struct JobRegistry {
-    jobs: Arc<Mutex<HashMap<String, Arc<Job>>>>,
+    jobs: Arc<Mutex<HashMap<JobKey, Arc<Job>>>>,
+    /// A call that was in transit must not start one of these again. It is locked after `jobs`.
+    canceled_ids: Arc<Mutex<HashSet<String>>>,
+}
+
+fn build_cancellation_error(id: &str) -> Error {
+    Error::internal(format!("job {id} was canceled"))
 }
 
 impl JobRegistry {
@@ -62,8 +73,10 @@ impl JobRegistry {
         execute_task: impl AsyncFnOnce(&JobContext, JobTask) -> Result<Value> + Send + 'static,
     ) -> Result<Arc<Job>> {
         let mut jobs = self.jobs.lock();
-        match jobs.get(&call.job) {
+        let key = (call.job.clone(), call.branch);
+        match jobs.get(&key) {
             Some(job) if job.compute == call.compute => return Ok(job.clone()),
+            _ if self.canceled_ids.lock().contains(&call.job) => return Err(build_cancellation_error(&call.job)),
             Some(job) => job.cancellation.cancel(),
             None => {}
         }
@@ -71,11 +84,21 @@ impl JobRegistry {
         let job =
             Arc::new(Job { compute: call.compute, context, cancellation: Default::default(), calls: Notify::new() });
         let (runtime, running_job, task) = (tokio::runtime::Handle::current(), job.clone(), call.task.clone());
+        let canceled_ids = self.canceled_ids.clone();
         std::thread::Builder::new().name("job".into()).spawn(move || {
             let Job { context, cancellation, .. } = &*running_job;
             let execution = isolate_panic(Box::pin(execute_task(context, task)));
             let result = runtime.block_on(cancellation.run_until_cancelled(execution));
-            let result = result.unwrap_or_else(|| Err(Error::internal(format!("job {} was canceled", context.id))));
+            let mut result =
+                result.unwrap_or_else(|| Err(Error::unavailable("another server's attempt replaced the job")));
+            if result.is_err() {
+                if let Err(error) = runtime.block_on(context.end_sessions()) {
+                    tracing::warn!(%error, job = context.id, "cannot end the sessions of a failed job");
+                }
+                if canceled_ids.lock().contains(&context.id) {
+                    result = Err(build_cancellation_error(&context.id));
+                }
+            }
             context.state.send_modify(|state| state.result = Some(result));
         })?;
         let (registry, watched_job) = (self.clone(), job.clone());
@@ -83,7 +106,7 @@ impl JobRegistry {
             while timeout(ABANDONMENT_TIMEOUT, watched_job.calls.notified()).await.is_ok() {}
             registry.remove_job(&watched_job);
         });
-        jobs.insert(call.job.clone(), job.clone());
+        jobs.insert(key, job.clone());
         Ok(job)
     }
 
@@ -92,21 +115,33 @@ impl JobRegistry {
         job.cancellation.cancel();
     }
 
+    fn list_attempts(&self, id: &str) -> Vec<Arc<Job>> {
+        self.jobs.lock().values().filter(|job| job.context.id == id).cloned().collect()
+    }
+
     pub fn get_progress(&self, call: GetJobProgress) -> Option<String> {
-        let job = self.jobs.lock().get(&call.job).cloned()?;
-        let is_running = job.context.state.borrow().result.is_none();
-        is_running.then(|| job.context.progress.lock().clone())
+        let job = self.list_attempts(&call.job).into_iter().find(|job| job.context.state.borrow().result.is_none())?;
+        Some(job.context.progress.lock().clone())
     }
 
     pub async fn cancel_job(&self, call: CancelJob) -> Result<()> {
-        let Some(job) = self.jobs.lock().get(&call.job).cloned() else { return Ok(()) };
-        job.cancellation.cancel();
-        job.context.state.subscribe().wait_for(|state| state.result.is_some()).await.map(drop).map_err(Error::internal)
+        if self.canceled_ids.lock().insert(call.job.clone()) {
+            let (canceled_ids, id) = (self.canceled_ids.clone(), call.job.clone());
+            tokio::spawn(async move {
+                tokio::time::sleep(CANCELLATION_LIFETIME).await;
+                canceled_ids.lock().remove(&id);
+            });
+        }
+        for job in self.list_attempts(&call.job) {
+            job.cancellation.cancel();
+            job.context.state.subscribe().wait_for(|state| state.result.is_some()).await.map_err(Error::internal)?;
+            job.context.end_sessions().await?;
+        }
+        Ok(())
     }
 
     pub async fn read_output(&self, call: ReadJobOutput) -> Result<String> {
-        let job = self.jobs.lock().get(&call.job).cloned();
-        let job = job.filter(|job| {
+        let job = self.list_attempts(&call.job).into_iter().find(|job| {
             job.context.branch.get_database() == call.database && job.context.state.borrow().result.is_some()
         });
         let job = job.ok_or_else(|| Error::not_found(format!("job {} has no output; repeat the command", call.job)))?;

@@ -1,7 +1,8 @@
 //! Request and response bodies of the HTTP API. Each type's documentation names its route.
 //!
 //! Requests carry `Authorization: Bearer TOKEN`. A request that changes state and repeats an earlier request's
-//! [`IDEMPOTENCY_KEY_HEADER`] continues that request and never acts twice. A failure has the body [`ErrorBody`].
+//! [`IDEMPOTENCY_KEY_HEADER`] continues that request and never acts twice. A failure has the body [`ErrorBody`],
+//! and is final for that key unless its status is 503.
 
 mod access;
 mod access_rules;
@@ -39,6 +40,8 @@ use utoipa::ToSchema;
 pub use verification::*;
 
 pub const IDEMPOTENCY_KEY_HEADER: &str = "idempotency-key";
+/// `NAME@ID` selects the history of a deleted branch of `writes` whose name another branch has had too.
+pub const BRANCH_ID_SEPARATOR: char = '@';
 pub const NAME_RULE: &str = "use 1 to 63 ASCII letters, digits, '-', '_' or '.', starting with a letter or digit";
 /// The name of a new database's only branch.
 pub const MAIN_BRANCH: &str = "main";

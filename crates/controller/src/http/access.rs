@@ -7,6 +7,7 @@ use axum::body::Bytes;
 use axum::extract::{FromRequest, MatchedPath, Path, Query, RawPathParams, Request, State};
 use axum::http::Method;
 use axum::http::header::AUTHORIZATION;
+use axum::http::request::Parts;
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use branchline_types::{Error, Result, ResultExt};
@@ -18,6 +19,7 @@ use super::{ApiError, ApiResult, Body, Shared};
 use crate::api::*;
 use crate::controller::Controller;
 use crate::request::RequestId;
+use crate::request_attempt::Attempt;
 use crate::tokens::{Caller, TokenRecord};
 use crate::{audit, tokens};
 
@@ -125,6 +127,30 @@ async fn wait_for_change_backup(controller: &Controller) -> Result<()> {
         .add_context(|| "the change is in effect, but the metadata backup lacks it, so the loss of etcd would undo it")
 }
 
+/// Returns `None` for a request that only reads, or has no idempotency key.
+fn derive_request_id(caller: &Caller, parts: &Parts) -> Option<String> {
+    let key = parts.headers.get(IDEMPOTENCY_KEY_HEADER).filter(|_| !parts.method.is_safe())?;
+    let prefix = format!("{} {} {} ", caller.get_name().unwrap_or_default(), parts.method, parts.uri.path());
+    Some(blake3::hash(&[prefix.as_bytes(), key.as_bytes()].concat()).to_hex().to_string())
+}
+
+/// Records a final error before the client gets it, because another controller can still have an attempt of the request.
+async fn run_attempt(
+    controller: &Controller,
+    request_id: Option<String>,
+    mut request: Request,
+    next: Next,
+) -> Result<Response> {
+    let Some(request_id) = request_id else { return Ok(next.run(request).await) };
+    let attempt = Arc::new(Attempt::begin(&controller.metadata, request_id).await?);
+    request.extensions_mut().insert(RequestId::for_attempt(attempt.clone()));
+    let mut response = next.run(request).await;
+    match response.extensions_mut().remove::<Error>() {
+        Some(error) => Err(attempt.record_error(&controller.metadata, error, controller.clock.get_time()).await),
+        None => Ok(response),
+    }
+}
+
 pub async fn serve_request(
     State((controller, cluster_token_hash)): State<(Arc<Controller>, blake3::Hash)>,
     route: MatchedPath,
@@ -156,13 +182,15 @@ pub async fn serve_request(
     });
     let authorization = authorize_request(&caller, &parts.method, route.as_str(), &path_parameters);
     let needs_backup = DURABLE_ROUTES.iter().any(|(method, path)| *method == parts.method && *path == route.as_str());
+    let request_id = derive_request_id(&caller, &parts);
     parts.extensions.insert(caller);
     // A separate task finishes the operation even if the client disconnects.
     let operation = tokio::spawn(async move {
-        let mut response = match authorization {
-            Ok(()) => next.run(Request::from_parts(parts, body.into())).await,
-            Err(error) => ApiError(error).into_response(),
+        let result = match authorization {
+            Ok(()) => run_attempt(&controller, request_id, Request::from_parts(parts, body.into()), next).await,
+            Err(error) => Err(error),
         };
+        let mut response = result.map_err(ApiError).into_response();
         if needs_backup
             && response.status().is_success()
             && let Err(error) = wait_for_change_backup(&controller).await

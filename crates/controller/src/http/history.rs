@@ -36,6 +36,7 @@ async fn search_history(
         return Ok(Json(production_history::search_history(&controller, &database, query).await?));
     }
     let branch = sources::find_branch_with_history(&controller, &database, &branch).await?;
+    caller.check_source(&branch)?;
     Ok(Json(history::search_history(&controller, &database, &branch, query).await?))
 }
 

@@ -22,15 +22,14 @@ use axum::http::request::Parts;
 use axum::middleware;
 use axum::response::{IntoResponse, Response};
 use axum::routing::get;
-use axum::{Json, Router};
+use axum::{Extension, Json, Router};
 use branchline_types::{Error, ErrorKind, Result, ResultExt};
 use utoipa::OpenApi;
 use utoipa_axum::router::OpenApiRouter;
 
-use crate::api::{ErrorBody, IDEMPOTENCY_KEY_HEADER};
+use crate::api::ErrorBody;
 use crate::controller::Controller;
 use crate::request::RequestId;
-use crate::tokens::Caller;
 
 const MIN_TOKEN_BYTES: usize = 16;
 
@@ -97,7 +96,8 @@ impl IntoResponse for ApiError {
             ErrorKind::Unavailable => StatusCode::SERVICE_UNAVAILABLE,
             ErrorKind::Corruption | ErrorKind::Internal => StatusCode::INTERNAL_SERVER_ERROR,
         };
-        (status, Json(ErrorBody { error: self.0 })).into_response()
+        // `serve_request` makes the error final.
+        (status, Extension(self.0.clone()), Json(ErrorBody { error: self.0 })).into_response()
     }
 }
 
@@ -115,9 +115,6 @@ impl<S: Sync> FromRequestParts<S> for RequestId {
     type Rejection = std::convert::Infallible;
 
     async fn from_request_parts(parts: &mut Parts, _: &S) -> Result<Self, Self::Rejection> {
-        let Some(key) = parts.headers.get(IDEMPOTENCY_KEY_HEADER) else { return Ok(Self::generate()) };
-        let caller = parts.extensions.get::<Caller>().and_then(Caller::get_name).unwrap_or_default();
-        let identity = [format!("{caller} {} {} ", parts.method, parts.uri.path()).as_bytes(), key.as_bytes()].concat();
-        Ok(Self::new(blake3::hash(&identity).to_hex().to_string()))
+        Ok(parts.extensions.get::<Self>().cloned().unwrap_or_else(Self::generate))
     }
 }

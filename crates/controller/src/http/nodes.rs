@@ -59,11 +59,9 @@ async fn remove_node(State(controller): Shared, request: RequestId, Path(node): 
 #[utoipa::path(put, path = "/v1/postgres", request_body = Installation, responses((status = OK, body = Installation)))]
 async fn set_installation(
     State(controller): Shared,
+    request: RequestId,
     Body(installation): Body<Installation>,
 ) -> ApiResult<Installation> {
-    swap::check_default_installation(&controller, &installation).await?;
-    if !installation.dry_run {
-        swap::set_default_installation(&controller, &installation).await?;
-    }
+    swap::set_default_installation(&controller, &request, &installation).await?;
     Ok(Json(installation))
 }

@@ -4,19 +4,19 @@ use std::sync::Arc;
 
 use axum::extract::{Path, State};
 use axum::{Extension, Json};
-use branchline_types::{DatabaseId, Error, Result};
+use branchline_types::{DatabaseId, Result};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
 use super::{ApiResult, Body, QueryString, Shared};
 use crate::api::*;
 use crate::controller::Controller;
-use crate::names::{find_branch_without_waiting, find_database};
+use crate::names::find_database;
 use crate::operation_records::Operation;
 use crate::operations::run_operation;
 use crate::request::RequestId;
 use crate::tokens::Caller;
-use crate::{jobs, reversals};
+use crate::{job_cancellation, jobs, reversals};
 
 pub fn build_routes() -> OpenApiRouter<Arc<Controller>> {
     OpenApiRouter::new()
@@ -28,15 +28,15 @@ pub fn build_routes() -> OpenApiRouter<Arc<Controller>> {
         .routes(routes!(read_job_output))
 }
 
-/// A job's copies of a token's branch would run that token's code without its confinement.
-async fn authorize_job(controller: &Controller, caller: &Caller, database: &str, branch: &str) -> Result<DatabaseId> {
+async fn authorize_job(
+    controller: &Controller,
+    request: &RequestId,
+    caller: &Caller,
+    database: &str,
+    branch: &str,
+) -> Result<DatabaseId> {
     let database = find_database(controller, database).await?;
-    if find_branch_without_waiting(controller, &database, branch).await?.owner.is_some()
-        && caller.get_limited_token().is_some()
-    {
-        return Err(Error::refused(format!("only an admin token can run a job on {branch}, which belongs to a token")));
-    }
-    Ok(database.id)
+    jobs::resolve_branch(controller, request, caller, &database, branch).await.map(|_| database.id)
 }
 
 #[utoipa::path(
@@ -51,7 +51,7 @@ async fn diff_transactions(
     Body(options): Body<DiffTransactions>,
 ) -> ApiResult<Diff> {
     reversals::validate_selection(&options.xids, options.run)?;
-    let database = authorize_job(&controller, &caller, &database, &branch).await?;
+    let database = authorize_job(&controller, &request, &caller, &database, &branch).await?;
     Ok(Json(run_operation(&controller, &request, database, Operation::Diff { branch, options }).await?))
 }
 
@@ -67,7 +67,7 @@ async fn revert_transactions(
     Body(options): Body<RevertTransactions>,
 ) -> ApiResult<Reversal> {
     reversals::validate_reversal(&options)?;
-    let database = authorize_job(&controller, &caller, &database, &branch).await?;
+    let database = authorize_job(&controller, &request, &caller, &database, &branch).await?;
     Ok(Json(run_operation(&controller, &request, database, Operation::Revert { branch, options }).await?))
 }
 
@@ -83,7 +83,7 @@ async fn restore_table(
     Body(options): Body<RestoreTable>,
 ) -> ApiResult<TableRestore> {
     reversals::validate_job_count(options.job_count)?;
-    let database = authorize_job(&controller, &caller, &database, &branch).await?;
+    let database = authorize_job(&controller, &request, &caller, &database, &branch).await?;
     Ok(Json(run_operation(&controller, &request, database, Operation::RestoreTable { branch, options }).await?))
 }
 
@@ -98,7 +98,8 @@ async fn cancel_job(
     request: RequestId,
     Path((database, id)): Path<(String, String)>,
 ) -> ApiResult<Deleted> {
-    jobs::cancel_job(&controller, &request, &find_database(&controller, &database).await?.value, &id).await?;
+    job_cancellation::cancel_job(&controller, &request, &find_database(&controller, &database).await?.value, &id)
+        .await?;
     Ok(Json(Deleted { name: id }))
 }
 

@@ -15,14 +15,17 @@ use serde::de::DeserializeOwned;
 pub use self::executor::{delete_finished_operations, execute_operations};
 use crate::controller::{Controller, retry_until_timeout};
 use crate::operation_records::{Operation, OperationRecord, Outcome};
+use crate::records::RequestRecord;
 use crate::request::RequestId;
 
+/// Keeps a final outcome after the deletion of the operation's record.
+const OUTCOME_STEP: &str = "operation";
 /// The interval at which a waiting request reads its record, because the cache is silent while etcd is unreachable.
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
 /// A swap's switch needs no etcd, so its request outlasts a short outage.
 const SWAP_OUTAGE_TIMEOUT: Duration = Duration::from_secs(300);
 
-/// Returns the operation's result. A retry of `request` joins it, or continues it after a failure.
+/// Returns the operation's result. A retry of `request` joins it, or continues it after `Unavailable`.
 pub async fn run_operation<T: DeserializeOwned>(
     controller: &Controller,
     request: &RequestId,
@@ -31,8 +34,7 @@ pub async fn run_operation<T: DeserializeOwned>(
 ) -> Result<T> {
     let changed_at = controller.clock.get_time();
     let record = OperationRecord { database, request_id: request.id.clone(), changed_at, operation, outcome: None };
-    let revision = submit_operation(controller, &record).await?;
-    serde_json::from_value(wait_for_outcome(controller, &record, revision).await?).map_err(Error::corruption)
+    serde_json::from_value(submit_and_wait(controller, request, &record).await?).map_err(Error::corruption)
 }
 
 pub fn has_pending_route_change(controller: &Controller, database: DatabaseId) -> bool {
@@ -40,19 +42,28 @@ pub fn has_pending_route_change(controller: &Controller, database: DatabaseId) -
     records.iter().any(|record| record.outcome.is_none() && record.operation.changes_routes())
 }
 
-async fn submit_operation(controller: &Controller, record: &OperationRecord) -> Result<Revision> {
-    let (metadata, key) = (&controller.metadata, record.get_key());
+async fn submit_and_wait(controller: &Controller, request: &RequestId, record: &OperationRecord) -> Outcome {
+    let key = record.get_key();
     let mut current = None;
-    loop {
-        let submission = Transaction::new().require_current(&key, current.as_ref()).put_record(record);
-        if let Some(revision) = metadata.commit_transaction(submission).await? {
-            return Ok(revision);
+    let revision = loop {
+        let submission = Transaction::new()
+            .require_current(&key, current.as_ref())
+            .require_absent::<RequestRecord>(&request.build_step_key(OUTCOME_STEP))
+            .put_record(record);
+        if let Some(revision) = request.commit_transaction(controller, submission).await? {
+            break revision;
         }
-        current = metadata.get_record::<OperationRecord>(&key).await?;
-        if let Some(current) = current.as_ref().filter(|current| !matches!(current.outcome, Some(Err(_)))) {
-            return Ok(current.revision);
+        if let Some(outcome) = request.load_outcome(controller, OUTCOME_STEP).await? {
+            return outcome;
         }
-    }
+        current = controller.metadata.get_record::<OperationRecord>(&key).await?;
+        if let Some(current) =
+            current.as_ref().filter(|current| current.outcome.is_none() || current.has_final_outcome())
+        {
+            break current.revision;
+        }
+    };
+    wait_for_outcome(controller, record, revision).await
 }
 
 async fn wait_for_outcome(controller: &Controller, record: &OperationRecord, min_revision: Revision) -> Outcome {

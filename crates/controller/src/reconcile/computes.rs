@@ -19,7 +19,7 @@ use crate::observer::{observe_cluster, observe_server};
 use crate::placement::Priority;
 use crate::request::RequestId;
 use crate::reservations::CacheDemand;
-use crate::{computes, drain_swaps, endpoints, swap};
+use crate::{computes, drain_swaps, endpoints, jobs, swap};
 
 /// The command of an operation that failed during a route change has this long to repeat it.
 const ROUTE_CHANGE_TIMEOUT: Duration = Duration::from_secs(5);
@@ -116,15 +116,22 @@ impl ComputeReconciler {
             && spec.is_test_branch
             && CacheDemand::is_larger_for_production(&self.controller, branch);
 
-        let must_leave =
-            |node: &NodeRecord| node.is_draining || !Priority::from_record(&self.controller, &compute).fits_pool(node);
+        let is_in_wrong_pool = |node: &NodeRecord| {
+            !Priority::from_record(&self.controller, &compute).fits_pool(node)
+                && self
+                    .controller
+                    .branches
+                    .get_record(&branch)
+                    .is_some_and(|record| !jobs::is_snapshot(&self.controller, &record))
+        };
+        let must_leave = |node: &NodeRecord| node.is_draining || is_in_wrong_pool(node);
 
         if is_idle && compute.get_replacement().is_none() && symptom.is_none() {
             self.idle_stops
                 .start_step(branch, |controller| async move { stop_idle_compute(&controller, &compute).await });
         } else if let Some(symptom) = symptom.filter(|_| has_other_agent) {
             let runner = match symptom {
-                _ if spec.is_test_branch => &self.test_branch_moves,
+                _ if spec.is_test_branch && idle_limit.is_some() => &self.test_branch_moves,
                 Symptom::SilentHost | Symptom::StoppedAgent => &self.failovers,
                 _ => &self.comparisons,
             };
@@ -183,13 +190,12 @@ async fn move_compute(controller: &Controller, compute: &ComputeRecord) -> Resul
     if controller.nodes.get_record(node).is_some_and(|node| node.is_draining) {
         return drain_swaps::run_swap(controller, node, compute.branch).await;
     }
-    swap::swap_compute(
-        controller,
-        &RequestId::generate(),
-        compute.branch,
-        &SwapCompute::default(),
-        "an endpoint needed a larger cache",
-    )
-    .await
-    .map(drop)
+    let priority = Priority::from_record(controller, compute);
+    let cause = match controller.nodes.get_record(node).is_some_and(|node| !priority.fits_pool(&node)) {
+        true => "its host is in another pool",
+        false => "an endpoint needed a larger cache",
+    };
+    swap::swap_compute(controller, &RequestId::generate(), compute.branch, &SwapCompute::default(), cause)
+        .await
+        .map(drop)
 }

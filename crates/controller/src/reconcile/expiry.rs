@@ -229,7 +229,10 @@ async fn expire_records(controller: &Controller, request_partition: u64, now: Ti
             .await?;
     }
     let mut requests = metadata.list_known_records::<RequestRecord>(&request_partition).await?;
-    requests.retain(|request| request.created_at + REQUEST_LIFETIME < now);
+    // A job can run for longer than that.
+    let operations = controller.operations.list_records(&());
+    let is_in_use = |key: &str| operations.iter().any(|operation| key.starts_with(&operation.request_id));
+    requests.retain(|request| request.created_at + REQUEST_LIFETIME < now && !is_in_use(&request.key));
     for batch in requests.chunks(Transaction::MAX_OPERATION_COUNT) {
         let add_deletion = |transaction: Transaction, request: &Versioned<RequestRecord>| {
             transaction.delete_record::<RequestRecord>(&request.get_key())

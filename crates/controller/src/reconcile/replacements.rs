@@ -2,9 +2,9 @@
 
 use std::time::{Duration, Instant};
 
-use branchline_metadata::records::{ComputeRecord, ComputeSpec, EventKind, EventRecord};
+use branchline_metadata::records::{ComputeRecord, ComputeSpec, EventKind, EventRecord, LogRecord};
 use branchline_metadata::{Transaction, Versioned};
-use branchline_types::{ComputeId, Error, Result};
+use branchline_types::{ComputeId, Error, ErrorKind, Result};
 use parking_lot::Mutex;
 
 use crate::computes::reload_replicas;
@@ -42,6 +42,30 @@ fn describe_cause(cause: LossCause) -> &'static str {
     }
 }
 
+fn lacks_test_capacity(controller: &Controller, current: &ComputeRecord) -> bool {
+    let priority = Priority::from_record(controller, current);
+    priority != Priority::Production
+        && !controller.has_endpoint(current.branch)
+        && placement::choose_compute_agent(controller, priority, None)
+            .is_err_and(|error| error.kind == ErrorKind::Refused)
+}
+
+/// The test branch then starts at its next connection, or refuses that like any other one that finds no capacity.
+async fn stop_lost_server(controller: &Controller, current: &Versioned<ComputeRecord>) -> Result<()> {
+    tracing::warn!(branch = %current.branch, "stopping a lost test branch's server, for which no host has capacity");
+    // The fence comes first, because only the assignment makes this step repeat.
+    let log = controller.metadata.get_required::<LogRecord>(&current.branch).await?;
+    if log.get_open_epoch().is_some_and(|epoch| epoch.writer == current.get_primary().id) {
+        controller.log.fence_writer(&log).await?;
+    }
+    let log = controller.metadata.get_required::<LogRecord>(&current.branch).await?;
+    if log.get_open_epoch().is_none() {
+        let conditions = Transaction::new().require_unchanged(current).require_unchanged(&log);
+        controller.metadata.commit_transaction(conditions.delete_record::<ComputeRecord>(&current.branch)).await?;
+    }
+    Ok(())
+}
+
 /// Does nothing unless the primary of `current` is lost. The new server fences the old one when it starts.
 pub async fn replace_lost_server(
     controller: &Controller,
@@ -60,6 +84,9 @@ pub async fn replace_lost_server(
             return Ok(());
         }
     };
+    if !controller.is_reachable(&old.node) && lacks_test_capacity(controller, current) {
+        return stop_lost_server(controller, current).await;
+    }
     // A server that fails on a running agent would fail on any other host that lacks its storage.
     let mut hosts = match assessment.healthy_hosts {
         None if cause != LossCause::StoppedAgent && controller.is_reachable(&old.node) => {
@@ -85,14 +112,10 @@ pub async fn replace_lost_server(
         let primary = match successors.find(|spec| hosts.is_none_or(|hosts| hosts.contains(&spec.node))) {
             Some(successor) => successor.clone(),
             None => {
-                let node = placement::reserve_compute_agent(
-                    controller,
-                    branch,
-                    Priority::from_record(controller, current),
-                    Some(&old.node),
-                    hosts,
-                )?;
-                ComputeSpec { id: ComputeId(rand::random()), node, ..old.clone() }
+                let priority = Priority::from_record(controller, current);
+                let node = placement::reserve_compute_agent(controller, branch, priority, Some(&old.node), hosts)?;
+                let is_test_branch = priority != Priority::Production;
+                ComputeSpec { id: ComputeId(rand::random()), node, is_test_branch, ..old.clone() }
             }
         };
         limits.record_move(branch, cause, Instant::now(), &mut rand::rng());

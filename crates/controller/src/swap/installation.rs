@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use branchline_metadata::Transaction;
 use branchline_metadata::records::{BranchRecord, InstallationRecord, NodeRole};
 use branchline_rpc::calls::agent::CheckInstallation;
-use branchline_types::{Result, ResultExt};
+use branchline_types::{Error, Result, ResultExt};
 use futures::future::try_join_all;
 
 use super::PREPARATION_TIMEOUT;
@@ -13,6 +13,12 @@ use crate::api::Installation;
 use crate::controller::Controller;
 use crate::dependencies::list_agents;
 use crate::dependency_checks::Destinations;
+use crate::records::RequestRecord;
+use crate::request::RequestId;
+
+const COMPLETION_STEP: &str = "installation";
+/// etcd allows 1.5 MiB in a transaction, and a branch's record grows with its ancestry.
+const MAX_BATCH_BYTES: usize = 1 << 20;
 
 pub async fn get_default_installation(controller: &Controller) -> Result<Option<PathBuf>> {
     Ok(controller.metadata.get_record::<InstallationRecord>(&()).await?.map(|record| record.value.postgres_directory))
@@ -38,7 +44,7 @@ async fn check_agents(controller: &Controller, installation: &Installation) -> R
 }
 
 /// Returns `Refused` if a branch, running or stopped, would lose a library or change a collation on every host.
-pub async fn check_default_installation(controller: &Controller, installation: &Installation) -> Result<()> {
+async fn check_default_installation(controller: &Controller, installation: &Installation) -> Result<()> {
     let directory = Some(installation.postgres_directory.as_path());
     let is_live = |branch: &BranchRecord| {
         let database = controller.databases.get_record(&branch.id.get_database());
@@ -58,26 +64,45 @@ pub async fn check_default_installation(controller: &Controller, installation: &
     check_agents(controller, installation).await
 }
 
-/// Call it after `check_default_installation`.
-pub async fn set_default_installation(controller: &Controller, installation: &Installation) -> Result<()> {
-    let directory = &installation.postgres_directory;
-    let metadata = &controller.metadata;
-    if installation.databases.is_none() {
-        metadata.put_record(&InstallationRecord { postgres_directory: directory.to_owned() }).await?;
+pub async fn set_default_installation(
+    controller: &Controller,
+    request: &RequestId,
+    installation: &Installation,
+) -> Result<()> {
+    // A delayed attempt must not undo a later request, so each write requires that this one is incomplete.
+    let begin_transaction =
+        || Transaction::new().require_absent::<RequestRecord>(&request.build_step_key(COMPLETION_STEP));
+    let is_complete = async || Ok::<_, Error>(request.load_outcome::<()>(controller, COMPLETION_STEP).await?.is_some());
+    if is_complete().await? {
+        return Ok(());
     }
+    check_default_installation(controller, installation).await?;
+    if installation.dry_run {
+        return Ok(());
+    }
+    let directory = &installation.postgres_directory;
     // Each round also finds the branches that inherited the old installation during the previous one.
-    loop {
-        let mut branches = metadata.list_records::<BranchRecord>(&()).await?;
-        branches.retain(|branch| is_outdated(controller, installation, branch));
-        if branches.is_empty() {
-            return Ok(());
+    while !is_complete().await? {
+        if installation.databases.is_none() {
+            let record = InstallationRecord { postgres_directory: directory.to_owned() };
+            if request.commit_transaction(controller, begin_transaction().put_record(&record)).await?.is_none() {
+                continue;
+            }
         }
-        for batch in branches.chunks(Transaction::MAX_OPERATION_COUNT / 2) {
-            let transaction = batch.iter().fold(Transaction::new(), |transaction, branch| {
+        let mut branches = controller.metadata.list_records::<BranchRecord>(&()).await?;
+        branches.retain(|branch| is_outdated(controller, installation, branch));
+        let sizes = branches.iter().map(|branch| serde_json::to_vec(&branch.value).map_or(0, |bytes| bytes.len()));
+        let Some(max_bytes) = sizes.max() else {
+            return request.commit_once(controller, COMPLETION_STEP, || async { Ok((Transaction::new(), ())) }).await;
+        };
+        let batch_size = MAX_BATCH_BYTES / (max_bytes + directory.as_os_str().len());
+        for batch in branches.chunks(batch_size.clamp(1, Transaction::MAX_OPERATION_COUNT / 2)) {
+            let transaction = batch.iter().fold(begin_transaction(), |transaction, branch| {
                 let record = BranchRecord { postgres_directory: Some(directory.to_owned()), ..branch.value.clone() };
                 transaction.require_unchanged(branch).put_record(&record)
             });
-            metadata.commit_transaction(transaction).await?;
+            request.commit_transaction(controller, transaction).await?;
         }
     }
+    Ok(())
 }

@@ -24,7 +24,7 @@ use branchline_types::{BranchId, ComputeId, Error, NodeName, Result};
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
-pub use self::installation::{check_default_installation, get_default_installation, set_default_installation};
+pub use self::installation::{get_default_installation, set_default_installation};
 pub use self::preview::preview_swap;
 pub use self::summary::complete_summary;
 use self::switchover::Switchover;
@@ -284,6 +284,11 @@ async fn choose_spec(
     let destinations =
         Destinations { hosts: &hosts, postgres_directory: postgres_directory.as_deref(), accepts_collation_change };
     let node = destinations.choose_swap_host(controller, branch, old_directory.as_deref(), is_serving).await?;
+    if is_test_branch && options.node.is_none() && old.is_some_and(|old| old.node != node) {
+        // Concurrent swaps, such as those of a drain, would together use the reserved capacity.
+        let permitted_nodes = Some(std::slice::from_ref(&node));
+        placement::reserve_compute_agent(controller, branch.id, Priority::MovingTestBranch, None, permitted_nodes)?;
+    }
     if let Some(directory) = postgres_directory.clone() {
         controller.call_node(&node, &CheckInstallation { directory }, PREPARATION_TIMEOUT).await?;
     }

@@ -10,7 +10,7 @@ use branchline_masking::{MaskingResult, MaskingTask};
 use branchline_metadata::records::*;
 use branchline_metadata::{Record, Transaction, Versioned};
 use branchline_rpc::calls::page_server::GetLogicalSize;
-use branchline_types::{BranchId, Error, Result, Secret};
+use branchline_types::{BranchId, Error, ErrorKind, Result, Secret};
 use tokio::time::{Instant, sleep};
 
 use super::{add_version_deletion, build_view, record_failure};
@@ -94,9 +94,11 @@ pub async fn build_version(
         result = builder.run_attempt().await;
     }
     if let Err(error) = &result {
-        jobs::delete_snapshots(controller, database, &builder.job).await?;
+        jobs::delete_snapshots(controller, request, database, &builder.job).await?;
         // The failure of other settings says nothing about the stored ones.
-        if let Some(current) = current.filter(|_| *settings == TemplateSettings::default()) {
+        if let Some(current) =
+            current.filter(|_| *settings == TemplateSettings::default() && error.kind != ErrorKind::Fenced)
+        {
             record_failure(controller, &current, error).await?;
         }
     }
@@ -106,7 +108,7 @@ pub async fn build_version(
 impl VersionBuilder<'_> {
     async fn run_attempt(&self) -> Result<Template> {
         let Self { controller, database, .. } = *self;
-        jobs::delete_snapshots(controller, database, &self.job).await?;
+        jobs::delete_snapshots(controller, self.request, database, &self.job).await?;
         let copy = Box::pin(self.create_copy()).await?;
         let result = self.mask_copy(copy).await?;
         // Every shard answers only once it has ingested the masking, so the first branch starts without waiting for that.

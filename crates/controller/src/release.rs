@@ -1,0 +1,119 @@
+//! Ends the servers of deleted branches.
+//!
+//! A gateway that is cut off from etcd keeps its names, and a server that is cut off keeps its lease. So a name is given to
+//! another branch or database only once the earlier server has closed its log, or is fenced.
+
+use std::time::Duration;
+
+use branchline_metadata::records::{ComputeRecord, ComputeStatusRecord, LogRecord};
+use branchline_rpc::calls::agent::{StopCompute, StopProgress};
+use branchline_types::{BranchId, DatabaseId, Error, Result, ResultExt};
+use futures::{StreamExt, TryStreamExt, stream};
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::controller::Controller;
+
+/// An agent has this long to begin a clean stop by itself, because `StopCompute` would begin one that saves nothing.
+const STOP_START_TIMEOUT: Duration = Duration::from_secs(1);
+const AGENT_TIMEOUT: Duration = Duration::from_secs(2);
+/// A clean stop uploads the unlogged relations.
+const CLEAN_STOP_TIMEOUT: Duration = Duration::from_secs(600);
+const FENCE_TIMEOUT: Duration = Duration::from_secs(10);
+const POLL_INTERVAL: Duration = Duration::from_millis(10);
+const MAX_CONCURRENT_RELEASES: usize = 16;
+
+/// The log of a branch that has no assigned server, but an open epoch.
+pub struct UnreleasedLog {
+    log: LogRecord,
+    /// The epoch's writer has ended, and only failed to close the epoch.
+    has_stopped: bool,
+}
+
+/// Waits while the unassigned server of `branch` stops cleanly, because a fence would lose its unlogged rows.
+pub async fn wait_for_clean_stop(
+    controller: &Controller,
+    branch: BranchId,
+    max_duration: Duration,
+) -> Result<Option<UnreleasedLog>> {
+    let (metadata, start_time) = (&controller.metadata, Instant::now());
+    loop {
+        let Some(log) = metadata.get_record::<LogRecord>(&branch).await? else { return Ok(None) };
+        let Some(writer) = log.get_open_epoch().map(|epoch| epoch.writer) else { return Ok(None) };
+        if start_time.elapsed() > STOP_START_TIMEOUT {
+            // The branch was undeleted, or is live.
+            if metadata.get_record::<ComputeRecord>(&branch).await?.is_some() {
+                return Ok(None);
+            }
+            let progress = match metadata.get_record::<ComputeStatusRecord>(&(branch, writer)).await? {
+                None => Some(StopProgress::Stopped),
+                Some(status) if !controller.is_reachable(&status.node) => None,
+                Some(status) => {
+                    controller.call_node(&status.node, &StopCompute { compute: writer }, AGENT_TIMEOUT).await.ok()
+                }
+            };
+            if progress != Some(StopProgress::ShuttingDown) || start_time.elapsed() > max_duration {
+                return Ok(Some(UnreleasedLog {
+                    log: log.value,
+                    has_stopped: progress == Some(StopProgress::Stopped),
+                }));
+            }
+        }
+        sleep(POLL_INTERVAL).await;
+    }
+}
+
+/// Returns once the unassigned server of `branch` can neither commit nor start a statement.
+pub async fn wait_for_release(controller: &Controller, branch: BranchId) -> Result<()> {
+    let Some(unreleased) = wait_for_clean_stop(controller, branch, CLEAN_STOP_TIMEOUT).await? else { return Ok(()) };
+    let result = timeout(FENCE_TIMEOUT, Box::pin(controller.log.fence_writer(&unreleased.log))).await;
+    match result.map_err(Error::unavailable).flatten() {
+        // A log that has lost its disks cannot be closed, and must not reserve its branch's name.
+        Err(error) if !unreleased.has_stopped => Err(Error::unavailable(error))
+            .add_context(|| format!("cannot fence the server of the deleted branch {branch}")),
+        _ => Ok(()),
+    }
+}
+
+async fn release_branches(controller: &Controller, branches: Vec<BranchId>) -> Result<()> {
+    let release_branch = |branch| wait_for_release(controller, branch);
+    stream::iter(branches).map(Ok).try_for_each_concurrent(MAX_CONCURRENT_RELEASES, release_branch).await
+}
+
+fn has_open_epoch(controller: &Controller, branch: BranchId) -> bool {
+    controller.log.get_logs().get_record(&branch).is_some_and(|log| log.get_open_epoch().is_some())
+}
+
+/// Releases every branch that has had `name`. No branch may have it now.
+pub async fn release_branch_name(controller: &Controller, database: DatabaseId, name: &str) -> Result<()> {
+    let mut branches = controller.branches.list_records(&database);
+    branches.retain(|branch| branch.name == name);
+    // The cache of the logs can lack the last one's epoch.
+    let latest = branches.iter().max_by_key(|branch| branch.revision).map(|branch| branch.id);
+    let ids =
+        branches.iter().map(|branch| branch.id).filter(|id| Some(*id) == latest || has_open_epoch(controller, *id));
+    release_branches(controller, ids.collect()).await
+}
+
+/// Releases every branch of a deleted database.
+pub async fn release_database(controller: &Controller, database: DatabaseId) -> Result<()> {
+    let logs = controller.metadata.list_known_records::<LogRecord>(&database).await?;
+    let open_logs = logs.iter().filter(|log| log.get_open_epoch().is_some());
+    release_branches(controller, open_logs.map(|log| log.branch).collect()).await
+}
+
+/// Releases every database that has had `name`. No database may have it now.
+pub async fn release_database_name(controller: &Controller, name: &str) -> Result<()> {
+    for database in controller.databases.list_records(&()) {
+        if database.name == name && database.is_ready {
+            release_database(controller, database.id).await?;
+        }
+    }
+    Ok(())
+}
+
+/// A deletion must succeed also while its log is unavailable, so it leaves a failed release to the reuse of its name.
+pub async fn attempt_release(release: impl Future<Output = Result<()>>) {
+    if let Err(error) = timeout(FENCE_TIMEOUT, release).await.map_err(Error::unavailable).flatten() {
+        tracing::warn!(%error, "a deleted branch's server has not released its log");
+    }
+}

@@ -1,0 +1,13 @@
+# A fence lost the unlogged rows of a clean stop
+
+**Found by** a model-run test of the compute agents.
+
+**Symptom.** After `branch reset`, or `branch delete` during a route change, the undeleted branch had empty unlogged tables.
+
+**Cause.** Both fenced the server while it uploaded those tables: the reset after 1 s, the route change at once.
+
+**Fix.** Both wait while the agent reports a clean shutdown: a reset for up to 10 minutes, and a route change, which delays later ones, for up to 30 s.
+
+**Cost.** A reset lasts as long as that upload.
+
+**Tests.** `undeleted_branch_keeps_unlogged_rows_after_reset` and `branch_deleted_during_route_change_keeps_unlogged_rows`.
