@@ -6,7 +6,8 @@ use std::ops::RangeInclusive;
 use branchline_log::{CommitLocation, MAX_CLOCK_SKEW};
 use branchline_metadata::records::{BranchRecord, DatabaseRecord};
 use branchline_rpc::calls::history::{
-    BatchRun, CommitRate, CountCommits, HistoryPage, ListRunCommits, LoggedXid, NotableCommit, SearchHistory,
+    BatchRun, CommitRate, CountCommits, HistoryPage, ListRelatedRuns, ListRunCommits, LoggedXid, NotableCommit,
+    SearchHistory,
 };
 use branchline_types::{BranchId, Error, Lsn, Result, TableChange, Timestamp};
 
@@ -114,6 +115,31 @@ pub async fn search_history(
     Ok(History { transactions, continue_until: None, incomplete_until: None, commit_rate: read_rate().await? })
 }
 
+async fn locate_run(
+    controller: &Controller,
+    database: &DatabaseRecord,
+    branch: &BranchRecord,
+    xid: u64,
+) -> Result<Option<ListRunCommits>> {
+    Ok(targets::find_commit(controller, database, branch, xid).await?.map(|CommitLocation { end, .. }| {
+        let commit_times = end.commit_time - MAX_CLOCK_SKEW..=end.commit_time;
+        let fork = branch.find_fork_after(end.lsn).map(|fork| (fork.branch, fork.position.lsn));
+        ListRunCommits { branch: branch.id, xid: xid as u32, commit_times, fork }
+    }))
+}
+
+/// Returns the other runs in which the client of the run from `xid` changed its tables in its period, newest first.
+pub async fn list_related_runs(
+    controller: &Controller,
+    database: &DatabaseRecord,
+    branch: &BranchRecord,
+    xid: u64,
+) -> Result<Vec<HistoryEntry>> {
+    let Some(run) = locate_run(controller, database, branch, xid).await? else { return Ok(Vec::new()) };
+    let runs = call_first_shard(controller, database.id, &ListRelatedRuns { run }).await?;
+    convert_entries(controller, branch, merge_entries(Vec::new(), runs)).await
+}
+
 /// Returns the transaction `xid` and the batches that continue it, newest first.
 async fn list_run_entries(
     controller: &Controller,
@@ -122,10 +148,7 @@ async fn list_run_entries(
     xid: u64,
 ) -> Result<Vec<HistoryEntry>> {
     let mut commits = Vec::new();
-    if let Some(CommitLocation { end, .. }) = targets::find_commit(controller, database, branch, xid).await? {
-        let commit_times = end.commit_time - MAX_CLOCK_SKEW..=end.commit_time;
-        let fork = branch.find_fork_after(end.lsn).map(|fork| (fork.branch, fork.position.lsn));
-        let call = ListRunCommits { branch: branch.id, xid: xid as u32, commit_times, fork };
+    if let Some(call) = locate_run(controller, database, branch, xid).await? {
         commits = call_first_shard(controller, database.id, &call).await?;
     }
     if commits.is_empty() {

@@ -7,7 +7,7 @@ use branchline_metadata::records::*;
 use branchline_metadata::{Transaction, Versioned};
 use branchline_rpc::calls::import::*;
 use branchline_types::dependencies::{Dependency, Requirement, check_host};
-use branchline_types::{Error, Lsn, NodeName, Result};
+use branchline_types::{BranchId, Error, Lsn, NodeName, Result};
 use futures::future::try_join_all;
 
 use crate::api::{CreateDatabase, CutOver, Import, ImportStage, StartImport};
@@ -18,7 +18,7 @@ use crate::placement::{self, Priority};
 use crate::records::CreationRecord;
 use crate::request::RequestId;
 use crate::time_barrier::close_and_resolve_time;
-use crate::{computes, names};
+use crate::{computes, names, passwords};
 
 const MAX_JOB_COUNT: u64 = 64;
 const CALL_TIMEOUT: Duration = Duration::from_secs(60);
@@ -238,7 +238,13 @@ pub async fn cancel_import(controller: &Controller, request: &RequestId, name: &
     request.commit_once(controller, "cancel", build_transaction).await
 }
 
-pub async fn cut_over(controller: &Controller, request: &RequestId, name: &String, options: &CutOver) -> Result<()> {
+/// Returns a warning about the superuser's login.
+pub async fn cut_over(
+    controller: &Controller,
+    request: &RequestId,
+    name: &String,
+    options: &CutOver,
+) -> Result<Option<String>> {
     let report_stop = |error: Error| error.report_change(format!("{name} has stopped following its source"));
     let build_transaction = || async {
         let import = find_import(controller, name).await?;
@@ -259,7 +265,7 @@ pub async fn cut_over(controller: &Controller, request: &RequestId, name: &Strin
             // Only a request that follows a failed cutover, whose error gave the consequence, may leave objects unrepaired.
             build_publication(controller, &import, options.force && lsn.is_none() && !is_repeated).await
         };
-        Ok((complete_cutover.await.map_err(report_stop)?, ()))
+        complete_cutover.await.map_err(report_stop)
     };
     request.commit_once(controller, "cutover", build_transaction).await
 }
@@ -269,7 +275,7 @@ async fn build_publication(
     controller: &Controller,
     import: &Versioned<ImportRecord>,
     skips_locked_objects: bool,
-) -> Result<Transaction> {
+) -> Result<(Transaction, Option<String>)> {
     let branch = import.branch;
     let database = controller.metadata.get_required::<DatabaseRecord>(&branch.get_database()).await?.value;
     computes::assign_compute(controller, branch, Priority::Production).await?;
@@ -278,9 +284,7 @@ async fn build_publication(
     let node = retry_until_timeout(CATCH_UP_TIMEOUT, wait_for_server).await?.node;
     let repair = RepairImport { name: import.name.clone(), skips_locked_objects };
     controller.call_node(&node, &repair, REPAIR_TIMEOUT).await?;
-    let password =
-        SetRolePassword { branch, role: database.superuser.clone(), password: database.superuser_password.clone() };
-    controller.call_node(&node, &password, CALL_TIMEOUT).await?;
+    let (database, warning) = prepare_superuser(controller, &node, branch, database).await?;
 
     let head = controller.log.get_head(branch).await?;
     let history_start = head.commit_time;
@@ -288,7 +292,45 @@ async fn build_publication(
     let horizon = HorizonRecord { branch, lsn: first_position.lsn, time: history_start };
     let pending = PendingDatabase { database: DatabaseRecord { history_start, ..database }, root: branch };
     let publication = pending.build_publication(controller, head).await?;
-    Ok(publication.require_unchanged(import).delete_record::<ImportRecord>(&import.name).put_record(&horizon))
+    Ok((
+        publication.require_unchanged(import).delete_record::<ImportRecord>(&import.name).put_record(&horizon),
+        warning,
+    ))
+}
+
+/// The source can have revoked the password with which the import began, so that one is installed only if the role still has it.
+/// Returns the current record, and a warning.
+async fn prepare_superuser(
+    controller: &Controller,
+    node: &NodeName,
+    branch: BranchId,
+    mut database: DatabaseRecord,
+) -> Result<(DatabaseRecord, Option<String>)> {
+    let (name, role) = (database.name.clone(), database.superuser.clone());
+    let check = CheckRolePassword { branch, role: role.clone(), password: database.superuser_password.clone() };
+    let state = controller.call_node(node, &check, CALL_TIMEOUT).await?;
+    if state == PasswordState::Changed {
+        let warning = format!(
+            "The role {role} keeps its password, which is not that of the import's URI. `uri` and `psql` work once \
+             `branchline database rotate-password {name}` has replaced it."
+        );
+        return Ok((database, Some(warning)));
+    }
+    // It is stored first, so that a repetition finds it current.
+    if state != PasswordState::Current {
+        let replace_password = |database: &mut DatabaseRecord| {
+            database.superuser_password = passwords::generate_password();
+            Ok(())
+        };
+        database = controller.metadata.update_record(&branch.get_database(), replace_password).await?.value;
+    }
+    let creates_role = state == PasswordState::RoleIsAbsent;
+    let warning = creates_role.then(|| {
+        format!("The source no longer has the role {role}. It was created again as a superuser with a new password, which `uri` prints.")
+    });
+    let call = SetRolePassword { branch, role, password: database.superuser_password.clone(), creates_role };
+    controller.call_node(node, &call, CALL_TIMEOUT).await?;
+    Ok((database, warning))
 }
 
 /// Refuses to finish another request's cutover unnoticed: after that one failed, the source may have taken writes.

@@ -1,16 +1,16 @@
 //! Lists production's notable transactions: for each time, those of the branch that had `writes` then.
 
 use std::cmp::Reverse;
-use std::collections::HashSet;
+use std::collections::HashMap;
 
 use branchline_metadata::records::{BranchRecord, DatabaseRecord};
 use branchline_types::{Result, ResultExt};
 use futures::{StreamExt, TryStreamExt, stream};
 
-use crate::api::{CommitRateChart, History, HistoryQuery};
+use crate::api::{CommitRateChart, History, HistoryEntry, HistoryQuery};
 use crate::controller::Controller;
 use crate::sources::{MAX_CONCURRENT_BRANCHES, Production};
-use crate::{history, names};
+use crate::{history, names, targets};
 
 pub async fn search_history(
     controller: &Controller,
@@ -20,7 +20,14 @@ pub async fn search_history(
     let (max_count, times) = history::validate_query(database, &query, controller.clock.get_time())?;
     let production = &Production::load_without_waiting(controller, database).await?;
     if let Some(xid) = query.xid.or(query.run) {
-        let branch = production.find_branch_with_commit(xid).await?;
+        let mut branch = production.find_branch_with_commit(xid).await?;
+        // A run can continue on a later branch. Like `revert`, it prefers the current one.
+        if query.run.is_some() && branch.id != production.history.get_current_branch() {
+            let current = names::get_live_branch(controller, production.history.get_current_branch()).await?;
+            if targets::find_commit(controller, database, &current, xid).await?.is_some() {
+                branch = current;
+            }
+        }
         return history::search_history(controller, database, &branch, query).await;
     }
     if let Some(until) = query.until {
@@ -51,12 +58,20 @@ pub async fn search_history(
 /// `pages` is newest first, and not empty.
 fn merge_pages(pages: &[(&BranchRecord, History)], max_count: usize) -> History {
     let continue_until = pages.iter().filter_map(|(_, page)| page.continue_until).max();
-    // A run that spans a fork is on two pages, and the older branch has all of it.
-    let mut positions = HashSet::new();
+    // A run that spans a fork is on two pages. Each branch can have continued it, and then has an entry under its own name.
+    let mut run_ends = HashMap::new();
     let mut transactions = Vec::new();
     for (branch, page) in pages.iter().rev() {
-        let entries = page.transactions.iter().filter(|entry| Some(entry.commit_time) >= continue_until);
-        transactions.extend(entries.filter(|entry| positions.insert((branch.find_log(entry.lsn), entry.lsn))).cloned());
+        for entry in page.transactions.iter().filter(|entry| Some(entry.commit_time) >= continue_until) {
+            let run_end = entry.run.as_ref().map(|run| run.last_commit_time);
+            match run_ends.insert((branch.find_log(entry.lsn), entry.lsn), run_end) {
+                None => transactions.push(entry.clone()),
+                Some(older_end) if run_end > older_end => {
+                    transactions.push(HistoryEntry { branch: branch.name.clone(), ..entry.clone() })
+                }
+                Some(_) => {}
+            }
+        }
     }
     transactions.sort_by_key(|entry| Reverse((entry.commit_time, entry.lsn)));
     let continue_until = transactions.get(max_count).map(|entry| entry.commit_time).or(continue_until);

@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use branchline_jobs::{JobKind, JobTask};
 use branchline_metadata::records::{BranchRecord, DatabaseRecord, LogRecord};
-use branchline_revert::{DiffTask, RevertTask, TransactionSet};
+use branchline_revert::{DiffTask, RevertReport, RevertTask, TransactionSet};
 use branchline_rpc::calls::history::GetNextXid;
 use branchline_types::{BranchId, Error, ErrorKind, Lsn, Result, TableChange};
 use futures::{StreamExt, TryStreamExt, stream};
@@ -209,6 +209,20 @@ pub async fn diff_transactions(
     Ok(Diff { report, output })
 }
 
+/// Only the operator can tell a further part of the mistake from a regular job, so such a run is named and not reverted.
+fn describe_related_run(entry: &HistoryEntry) -> String {
+    let describe_change = |change: &HistoryChange| {
+        Some(format!("{} of {} rows in {}", change.action, change.row_count?, change.table.as_ref()?))
+    };
+    format!(
+        "The repair can be incomplete: in the run's period, its client made {} further transactions ({}), which this command \
+         leaves. `history --run {2}` lists them, and `revert --run {2}` reverts them.",
+        entry.run.as_ref().map_or(1, |run| run.transaction_count),
+        Vec::from_iter(entry.changes.iter().filter_map(describe_change)).join(", "),
+        entry.xid
+    )
+}
+
 pub async fn revert_transactions(
     controller: &Controller,
     request: &RequestId,
@@ -228,6 +242,12 @@ pub async fn revert_transactions(
     let head_lsn = controller.log.get_head_without_restart(branch.id).await?.lsn;
     let kind = if find_table_loss(&selection).is_some() { JobKind::RevertTables } else { JobKind::Revert };
     let task = build_task(kind, RevertTask { transactions, head_lsn, options: options.clone() });
-    let (report, output) = jobs::run_job(controller, request, database, branch.id, branch.id, task).await?;
+    let mut related_runs = Vec::new();
+    if let Some(xid) = options.run {
+        related_runs = Box::pin(history::list_related_runs(controller, database, source, xid)).await?;
+    }
+    let (mut report, output): (RevertReport, _) =
+        jobs::run_job(controller, request, database, branch.id, branch.id, task).await?;
+    report.warnings.extend(related_runs.iter().map(describe_related_run));
     Ok(Reversal { report, branch: branch.name.clone(), output })
 }

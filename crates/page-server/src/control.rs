@@ -31,6 +31,7 @@ pub fn build_routes(attachments: Arc<Attachments>) -> Router {
         .add_handler(crate::history::get_next_xid)
         .add_handler(crate::history::list_sequence_rewinds)
         .add_handler(crate::history::has_unfinished_prepared)
+        .add_handler(crate::history::list_related_runs)
         .add_handler(crate::history::list_run_commits)
         .add_handler(crate::history::search_history)
         .add_handler(crate::history::widen_xids)

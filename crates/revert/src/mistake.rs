@@ -99,7 +99,8 @@ impl<'a> Mistake<'a> {
         for name in names {
             named_tables.push(catalog::find_table(&session, &catalog::parse_name(&session, name).await?).await?);
         }
-        let is_selected = |lineage: &[Oid]| lineage.iter().any(|oid| named_tables.contains(oid)) == is_inclusion;
+        let named_trees = HashSet::from_iter(catalog::list_descendants(&session, &named_tables).await?);
+        let is_selected = |oid: &Oid| named_trees.contains(oid) == is_inclusion;
 
         let file_numbers: Vec<_> = files.iter().map(|file| file.number).collect();
         let tables = catalog::load_tables_of_files(&session, &file_numbers).await?;
@@ -116,13 +117,11 @@ impl<'a> Mistake<'a> {
                 file.number
             )));
         }
-        let tables: Tables = tables
-            .into_iter()
-            .filter(|(oid, table)| is_selected(&table.lineage) && !STATISTICS_CATALOGS.contains(oid))
-            .collect();
+        let tables: Tables =
+            tables.into_iter().filter(|(oid, _)| is_selected(oid) && !STATISTICS_CATALOGS.contains(oid)).collect();
 
         let mut unlogged_tables = catalog::list_unlogged_tables(&session).await?;
-        unlogged_tables.retain(|table| is_selected(&table.lineage));
+        unlogged_tables.retain(|table| is_selected(&table.oid));
         if transactions.lacks_unlogged_history && !unlogged_tables.is_empty() {
             let flags = Vec::from_iter(unlogged_tables.iter().map(|table| format!("--skip-table {}", table.name)));
             return Err(Error::refused(format!(
@@ -141,14 +140,15 @@ impl<'a> Mistake<'a> {
         }
 
         let roles = tables.values().flat_map(|table| list_files(table, database)).collect();
-        let reverting_job = matches!(purpose, Purpose::Revert { .. }).then(|| context.id.clone());
+        let is_reversal = matches!(purpose, Purpose::Revert { .. });
+        let reverting_job = is_reversal.then(|| context.id.clone());
         let tracker = ChainTracker::new(&commits, roles, reverting_job).into();
         let reader = WalReader::new(&context.host.log, transactions)?.into();
         let mistake =
             Self { context, database, session, tables, truncated_tables, tracker, snapshots, commits, reader };
         mistake.add_truncated_rows().await?;
         mistake.follow_chains(transactions.end_lsn).await?;
-        mistake.refuse_inexact_changes(&created)?;
+        mistake.refuse_inexact_changes(&created, is_reversal)?;
         Ok(mistake)
     }
 
@@ -168,17 +168,19 @@ impl<'a> Mistake<'a> {
         Ok(())
     }
 
-    fn refuse_inexact_changes(&self, created_files: &HashSet<RelationId>) -> Result<()> {
+    fn refuse_inexact_changes(&self, created_files: &HashSet<RelationId>, is_reversal: bool) -> Result<()> {
         let tracker = self.tracker.borrow();
         let changed_chains = tracker.chains.iter().filter(|chain| chain.has_net_change());
         let changed_tables: HashSet<_> = changed_chains.map(|chain| chain.last_location.table).collect();
+        let list_changed_tables = || self.tables.values().filter(|table| changed_tables.contains(&table.oid));
+        list_changed_tables().try_for_each(Table::require_uncompressed)?;
         let catalogs =
-            self.tables.values().filter(|table| !table.is_user_table() && changed_tables.contains(&table.oid));
+            list_changed_tables().filter(|table| !table.is_user_table() || is_reversal && table.is_extension_member);
         let flags: Vec<_> = catalogs.map(|table| format!("--skip-table {}", table.name)).collect();
         if !flags.is_empty() {
             return Err(Error::refused(format!(
-                "the transactions have changed catalogs, large objects or materialized views, which cannot be reverted; \
-                 use `branchline restore`, or revert only the other rows with {}",
+                "the transactions have changed catalogs, large objects, materialized views or an extension's tables, which \
+                 cannot be reverted; use `branchline restore`, or revert only the other rows with {}",
                 flags.join(" ")
             )));
         }
@@ -198,6 +200,26 @@ impl<'a> Mistake<'a> {
             )),
             None => Ok(()),
         }
+    }
+
+    /// Lets the chains follow later moves to the partitions that the branch has gained since the last commit.
+    pub async fn add_new_partitions(&mut self) -> SqlResult<()> {
+        let roots = Vec::from_iter(self.tables.values().filter(|table| table.is_partitioned()).map(|table| table.oid));
+        if roots.is_empty() {
+            return Ok(());
+        }
+        let session = self.open_live_session().await?;
+        let mut oids = catalog::list_descendants(&session, &roots).await?;
+        oids.retain(|oid| !self.tables.contains_key(oid));
+        let mut partitions = catalog::load_tables(&session, oids).await?;
+        partitions.retain(|_, table| self.tables.contains_key(&table.root));
+        self.tracker.get_mut().add_files(partitions.values().flat_map(|table| list_files(table, self.database)));
+        self.tables.extend(partitions);
+        Ok(())
+    }
+
+    pub async fn open_live_session(&self) -> SqlResult<Session> {
+        Session::open(async |name| self.context.open_session(name).await, self.database).await
     }
 
     pub async fn follow_chains(&self, end_lsn: Lsn) -> Result<()> {
@@ -223,6 +245,16 @@ impl<'a> Mistake<'a> {
         collect_items(
             tracker.chains.iter().zip(0..).filter(|(chain, _)| chain.has_net_change()).map(|(_, index)| index),
         )
+    }
+
+    /// Adds the rows that one transaction inserted and another deleted. They need no write, but a command for the deletion alone
+    /// would insert them, so they get markers and conflicts like other rows.
+    pub fn list_reverted_rows(&self) -> LargeVec<ChainIndex> {
+        let is_reverted = |chain: &Chain| {
+            chain.has_net_change() || chain.has_several_commits() && self.get_root_table(chain).is_user_table()
+        };
+        let tracker = self.tracker.borrow();
+        collect_items(tracker.chains.iter().zip(0..).filter(|(chain, _)| is_reverted(chain)).map(|(_, index)| index))
     }
 
     /// The mistake satisfied the unique constraints after each write, so the opposite order usually does too.

@@ -14,6 +14,7 @@ use tokio_postgres::types::Type;
 use crate::catalog::Table;
 use crate::heap_records::Tid;
 use crate::session::{Row, Session, SqlResult, TID_PLAN};
+use crate::values::is_inexact;
 
 /// The pages of one statement, with those of several indexes, fit in the cache of a temporary branch.
 const MAX_PART_BLOCKS: usize = 1024;
@@ -60,7 +61,9 @@ pub async fn prefetch_keys<'a>(
     rows: impl Iterator<Item = (Option<Tid>, &'a Row)> + Clone,
 ) -> SqlResult<()> {
     let is_usable = |value: &&str| {
-        value.len() <= MAX_VALUE_BYTES && !value.contains([PREFETCH_KEY_SEPARATOR, PREFETCH_VALUE_SEPARATOR])
+        value.len() <= MAX_VALUE_BYTES
+            && !is_inexact(value)
+            && !value.contains([PREFETCH_KEY_SEPARATOR, PREFETCH_VALUE_SEPARATOR])
     };
     for (index, key_numbers) in &session.load_storage(table).await?.indexes {
         let find_position = |number| column_numbers.iter().position(|other| other == number);

@@ -24,7 +24,7 @@ const WRITER_LOCK: i64 = JOB_LOCK + 1;
 
 /// Returns once no session of an earlier job or attempt can commit, so that the log has all of their markers.
 async fn open_exclusive_sessions(mistake: &Mistake<'_>, session_count: usize) -> SqlResult<Vec<Session>> {
-    let open_session = |_| Session::open(async |name| mistake.context.open_session(name).await, mistake.database);
+    let open_session = |_| mistake.open_live_session();
     let sessions = try_join_all((0..session_count).map(open_session)).await?;
     mistake.context.report_progress("waiting for another reversal".into());
     let statements = format!(
@@ -77,6 +77,7 @@ pub async fn revert_each_row(
     let writer_count = options.job_count.filter(|_| options.batched).unwrap_or(1);
 
     let (mut live_sessions, mut head_lsn) = (Vec::new(), task.head_lsn);
+    mistake.add_new_partitions().await?;
     mistake.follow_chains(head_lsn).await?;
     if options.apply {
         live_sessions = open_exclusive_sessions(&mistake, writer_count).await?;
@@ -84,7 +85,7 @@ pub async fn revert_each_row(
         mistake.follow_chains(head_lsn).await?;
     }
 
-    let (mut rows, mut own_xids) = (mistake.list_changed_rows(), list_own_xids(&mistake));
+    let (mut rows, mut own_xids) = (mistake.list_reverted_rows(), list_own_xids(&mistake));
     rows.retain(|&index| match mistake.get_chain(index).state {
         ChainState::Reverted { is_own_job, is_merged } => is_own_job && is_merged,
         _ => true,
@@ -146,8 +147,11 @@ fn list_own_xids(mistake: &Mistake) -> BTreeSet<u64> {
 
 fn write_report(mistake: &Mistake, values: &RowValues, outcome: &Outcome, applied: bool) -> Result<RevertReport> {
     let mut tables = BTreeMap::new();
-    for &index in mistake.list_changed_rows().iter() {
+    for &index in mistake.list_reverted_rows().iter() {
         let chain = mistake.get_chain(index);
+        if !chain.has_net_change() && !outcome.notes.contains_key(&index) {
+            continue;
+        }
         let table = mistake.get_root_table(&chain);
         let counts = tables.entry(&table.name).or_insert_with(|| TableReversal {
             database: mistake.session.database_name.clone(),

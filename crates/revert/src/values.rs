@@ -8,7 +8,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
 use tokio_postgres::{SimpleQueryMessage, SimpleQueryRow};
 
-use crate::catalog::{Table, load_tables};
+use crate::catalog::{Column, Table, load_tables};
 use crate::chains::{ChainIndex, StateIndex, Version};
 use crate::collections::{LargeVec, collect_items};
 use crate::heap_records::Tid;
@@ -22,6 +22,21 @@ pub const DEFAULT_READER_COUNT: usize = 4;
 const ROWS_PER_READ: usize = 20_000;
 /// Fetching a page takes about as long as reading this many rows.
 const ROWS_PER_FETCHED_PAGE: usize = 10;
+
+/// No text has this character. It follows one from which the stored value cannot be parsed, and precedes the identity of the row's
+/// version. So such a value equals no value of another version.
+const INEXACT_SEPARATOR: char = '\0';
+
+pub fn is_inexact(text: &str) -> bool {
+    text.contains(INEXACT_SEPARATOR)
+}
+
+pub fn remove_inexact_suffix(value: Option<String>) -> Option<String> {
+    value.map(|mut text| {
+        text.truncate(text.find(INEXACT_SEPARATOR).unwrap_or(text.len()));
+        text
+    })
+}
 
 pub fn format_tid((block, offset): Tid) -> String {
     format!("({block},{offset})")
@@ -39,7 +54,12 @@ pub async fn read_versions(
     tids: impl Iterator<Item = Tid>,
     mut visit: impl FnMut(usize, u32, &[Option<&str>]) -> Result<()>,
 ) -> SqlResult<()> {
-    let columns: String = table.columns.iter().flat_map(|column| [", ", &column.quoted_name]).collect();
+    let build_check =
+        |(index, column): (_, &Column)| Some((index, column.format_exactness_check(&column.quoted_name)?));
+    let (checked_indexes, checks): (Vec<usize>, Vec<_>) =
+        table.columns.iter().enumerate().filter_map(build_check).unzip();
+    let texts = table.columns.iter().map(|column| column.format_text(&column.quoted_name));
+    let columns: String = texts.chain(checks).map(|expression| format!(", {expression}")).collect();
     let mut tids: Vec<_> = tids.zip(0..).collect();
     tids.sort_unstable();
     for part in split_by_blocks(&mut tids, |((block, _), _)| *block) {
@@ -52,7 +72,18 @@ pub async fn read_versions(
         while let Some(message) = messages.try_next().await? {
             let SimpleQueryMessage::Row(row) = message else { continue };
             let (tid, xmin) = parse_version(&row).ok_or_else(|| Error::internal("a row has no ctid or xmin"))?;
-            let values: Vec<_> = (2..row.len()).map(|index| row.try_get(index)).try_collect()?;
+            let mut values: Vec<_> = (2..row.len()).map(|index| row.try_get(index)).try_collect()?;
+            let results = checked_indexes.iter().zip(values.split_off(table.columns.len()));
+            let add_suffix = |index: usize| {
+                format!("{}{INEXACT_SEPARATOR}{} {tid:?} {xmin}", values[index].unwrap_or_default(), table.oid)
+            };
+            let inexact_values: Vec<_> = results
+                .filter(|(_, result)| *result != Some("t"))
+                .map(|(&index, _)| (index, add_suffix(index)))
+                .collect();
+            for (index, text) in &inexact_values {
+                values[*index] = Some(text);
+            }
             let first_index = part.partition_point(|(other_tid, _)| *other_tid < tid);
             for &(_, index) in part[first_index..].iter().take_while(|(other_tid, _)| *other_tid == tid) {
                 visit(index, xmin, &values)?;
@@ -164,16 +195,17 @@ impl RowValues {
 
     /// Returns the row before and after the mistake.
     pub fn read_row(&self, index: ChainIndex) -> Result<[Option<Row>; 2]> {
-        self.map_row(index, copy_row)
+        self.map_row(index, |_, row| copy_row(row))
     }
 
-    /// Like `read_row`, but maps each version without copying its values.
-    pub fn map_row<T>(&self, index: ChainIndex, map: impl Fn(&[Option<&str>]) -> T) -> Result<[Option<T>; 2]> {
-        let decode = |bytes: &[u8]| Ok(map(&postcard::from_bytes::<Vec<_>>(bytes)?));
-        let map_entry =
-            |entry: SpoolEntry| (entry.byte_count > 0).then(|| self.spool.decode_entry(entry, decode)).transpose();
+    /// Like `read_row`, but maps each version without copying its values. The flag marks the one after the mistake.
+    pub fn map_row<T>(&self, index: ChainIndex, map: impl Fn(bool, &[Option<&str>]) -> T) -> Result<[Option<T>; 2]> {
+        let map_entry = |is_after, entry: SpoolEntry| {
+            let decode = |bytes: &[u8]| Ok(map(is_after, &postcard::from_bytes::<Vec<_>>(bytes)?));
+            (entry.byte_count > 0).then(|| self.spool.decode_entry(entry, decode)).transpose()
+        };
         let [before, after] = self.entries.borrow()[index as usize];
-        Ok([map_entry(before)?, map_entry(after)?])
+        Ok([map_entry(false, before)?, map_entry(true, after)?])
     }
 
     /// Splits `rows` into parts that fit in memory and in one statement.

@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 use std::time::Duration;
 
-use branchline_controller::api::{CutOver, Database, Deleted, Import, ImportStage, StartImport};
+use branchline_controller::api::{CutOver, Deleted, Import, ImportStage, ImportedDatabase, StartImport};
 use branchline_types::{Error, Result, Secret};
 use reqwest::{Method, Url};
 
@@ -11,6 +11,7 @@ use super::Session;
 use super::access_rules::read_rules_file;
 use super::database::CreateArguments;
 use crate::api_client::ApiClient;
+use crate::commands::revert::escape_text;
 use crate::output::{Output, format_table, show_spinner, start_progress_bar};
 use crate::values::{format_size, parse_name, parse_setting};
 
@@ -141,10 +142,12 @@ async fn wait_for_copy(client: &ApiClient, mut import: Import) -> Result<Import>
 
 async fn cut_over(client: &ApiClient, output: Output, name: &str, request: CutOver) -> Result<()> {
     let path = ["imports", name, "cutover"];
-    let database: Database =
+    let database: ImportedDatabase =
         show_spinner(format!("Cutting over {name}"), client.send_body(Method::POST, &path, &request)).await?;
-    output.print_result(&database, |_| {
-        format!("Imported {name}. It no longer follows its source. Connect with `branchline psql {name}`.")
+    output.print_result(&database, |database| {
+        let warnings: String =
+            database.warnings.iter().map(|text| format!("\nWarning: {}", escape_text(text))).collect();
+        format!("Imported {name}. It no longer follows its source. Connect with `branchline psql {name}`.{warnings}")
     })
 }
 

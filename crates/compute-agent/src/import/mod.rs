@@ -1,5 +1,6 @@
 //! Serves a controller's calls about an import, which `branchline_import` runs.
 
+mod password;
 mod repair;
 
 use std::sync::Arc;
@@ -9,10 +10,7 @@ use branchline_import::{find_cutover_lsn, inspect_source, list_dependencies, rea
 use branchline_metadata::records::ImportRecord;
 use branchline_rpc::RpcRouter;
 use branchline_rpc::calls::import::*;
-use branchline_types::{Result, Secret};
-use postgres_protocol::escape::{escape_identifier, escape_literal};
 
-use crate::admin::AdminSessions;
 use crate::agent::Agent;
 use crate::dependencies::build_library_query;
 
@@ -32,15 +30,11 @@ pub fn build_routes(agent: &Arc<Agent>) -> Router {
             repair::apply_repairs(&agent.get_primary(import.branch).await?.server.admin, &import, skips_locked_objects)
                 .await
         })
-        .add_handler(|agent, SetRolePassword { branch, role, password }| async move {
-            set_role_password(&agent.get_primary(branch).await?.server.admin, &role, &password).await
+        .add_handler(|agent, CheckRolePassword { branch, role, password }| async move {
+            password::check_role_password(&agent.get_primary(branch).await?.server.admin, &role, &password).await
+        })
+        .add_handler(|agent, call: SetRolePassword| async move {
+            password::set_role_password(&agent.get_primary(call.branch).await?.server.admin, &call).await
         })
         .into_routes(&agent.cluster.context.cluster_secret)
-}
-
-/// Gives the role a SCRAM verifier, which gateways need and which the source may lack.
-async fn set_role_password(admin: &AdminSessions, role: &str, password: &Secret) -> Result<()> {
-    let verifier = postgres_protocol::password::scram_sha_256(password.expose_value().as_bytes());
-    let statement = format!("ALTER ROLE {} PASSWORD {}", escape_identifier(role), escape_literal(&verifier));
-    admin.execute_statements(&statement).await
 }

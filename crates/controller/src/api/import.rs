@@ -89,3 +89,11 @@ pub enum ImportStage {
         message: String,
     },
 }
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct ImportedDatabase {
+    #[serde(flatten)]
+    pub database: super::Database,
+    #[serde(default)]
+    pub warnings: Vec<String>,
+}

@@ -49,15 +49,16 @@ async fn cancel_import(State(controller): Shared, request: RequestId, Path(name)
     Ok(Json(Deleted { name }))
 }
 
-#[utoipa::path(post, path = "/v1/imports/{name}/cutover", request_body = CutOver, responses((status = OK, body = Database)))]
+#[utoipa::path(post, path = "/v1/imports/{name}/cutover", request_body = CutOver, responses((status = OK, body = ImportedDatabase)))]
 async fn cut_over(
     State(controller): Shared,
     request: RequestId,
     Path(name): Path<String>,
     Body(options): Body<CutOver>,
-) -> ApiResult<Database> {
-    imports::cut_over(&controller, &request, &name, &options).await?;
+) -> ApiResult<ImportedDatabase> {
+    let warning = imports::cut_over(&controller, &request, &name, &options).await?;
     views::wait_for_database_backup(&controller, &name, super::databases::BACKUP_TIMEOUT).await?;
     let database = names::find_database(&controller, &name).await?;
-    Ok(Json(views::build_database(&controller, &database).await?))
+    let database = views::build_database(&controller, &database).await?;
+    Ok(Json(ImportedDatabase { database, warnings: Vec::from_iter(warning) }))
 }

@@ -37,7 +37,7 @@ use branchline_types::{BranchId, Error, Key, Lsn, Result, Timestamp};
 pub use forks::describe_fork;
 pub use recorder::HistoryRecorder;
 pub use rewinds::{has_unfinished_prepared, list_sequence_rewinds};
-pub use search::{count_commits, list_run_commits, search_history};
+pub use search::{count_commits, list_related_runs, list_run_commits, search_history};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 pub use xids::{find_prepared_xid, get_next_xid, widen_xids};

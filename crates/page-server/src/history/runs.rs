@@ -39,10 +39,21 @@ pub fn is_same_target(left: &TableChange, right: &TableChange) -> bool {
 
 /// Tells whether the client of `run` has committed `commit` soon enough to continue it.
 fn is_in_succession(run: &BatchRun, commit: &NotableCommit) -> bool {
-    let (total, batch) = (&run.first_commit.summary, &commit.summary);
     commit.commit_time <= run.last_commit_time + MAX_BATCH_INTERVAL
-        && (&total.database, &total.role, &total.application_name)
-            == (&batch.database, &batch.role, &batch.application_name)
+        && is_same_client(&run.first_commit.summary, &commit.summary)
+}
+
+fn is_same_client(left: &TransactionSummary, right: &TransactionSummary) -> bool {
+    (&left.database, &left.role, &left.application_name) == (&right.database, &right.role, &right.application_name)
+}
+
+/// Tells whether one script can have made both, in any way: a much larger batch starts another run, and so does one whose
+/// updates count as deletions, because they move rows between partitions.
+pub fn is_related(left: &BatchRun, right: &BatchRun) -> bool {
+    is_in_succession(left, &right.first_commit)
+        && is_in_succession(right, &left.first_commit)
+        && iterate_counted_changes(left)
+            .any(|change| iterate_counted_changes(right).any(|other| other.table == change.table))
 }
 
 /// A parent has no count if only its children were named. Such a change is listed, but links no batches.
@@ -273,7 +284,7 @@ impl RunTable {
     }
 }
 
-/// Returns the open and the closed notable runs in no order, and the time up to which others can have been discarded.
+/// Returns the notable runs and the open ones that are related to an entry, in no order, and the time up to which others can have been discarded.
 pub async fn read_notable_runs(branch: &Branch, lsn: Lsn) -> Result<(Vec<BatchRun>, Option<Timestamp>)> {
     let (RunTable { open_runs, closed_count, .. }, discard_time) = tokio::try_join!(
         RunTable::load(branch, lsn),
@@ -284,5 +295,10 @@ pub async fn read_notable_runs(branch: &Branch, lsn: Lsn) -> Result<(Vec<BatchRu
     // Runs are closed in the order of their last commits.
     let overwrite_time =
         closed_runs.iter().map(|run| run.last_commit_time).min().filter(|_| closed_count > CLOSED_RUN_CAPACITY);
-    Ok((open_runs.into_iter().filter(is_notable).chain(closed_runs).collect(), discard_time.max(overwrite_time)))
+    let listed_runs = Vec::from_iter(open_runs.iter().filter(|run| !is_unlisted(run)).chain(&closed_runs));
+    // The reversal of all entries of a client's table must leave none of its batches in that period.
+    let is_selected =
+        |run: &&BatchRun| is_notable(run) || is_unlisted(run) && listed_runs.iter().any(|other| is_related(run, other));
+    let runs = Vec::from_iter(open_runs.iter().filter(is_selected).cloned());
+    Ok(([runs, closed_runs].concat(), discard_time.max(overwrite_time)))
 }

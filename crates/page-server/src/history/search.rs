@@ -1,15 +1,17 @@
 //! Searches the index. Each round of reads is parallel, and a search takes a few rounds whatever the history's length.
 
+use std::collections::{BTreeMap, HashSet};
 use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 
 use branchline_page_store::Branch;
 use branchline_rpc::calls::history::{
-    BatchRun, CommitRate, CountCommits, HistoryPage, ListRunCommits, NotableCommit, NotableShare, SearchHistory,
+    BatchRun, CommitRate, CountCommits, HistoryPage, ListRelatedRuns, ListRunCommits, NotableCommit, NotableShare,
+    SearchHistory,
 };
 use branchline_types::{BranchId, Error, Lsn, Result, Timestamp};
 
-use super::members::MemberCollector;
+use super::members::{MemberCollector, RunMembership};
 use super::*;
 use crate::attachment::Attachments;
 
@@ -57,6 +59,14 @@ pub async fn list_run_commits(attachments: Arc<Attachments>, request: ListRunCom
     let filter = attachments.find_shard(branch.get_database(), |shard| shard.filter.is_first_shard()).await?.filter;
     let source = (log, first_commit.lsn..end_lsn, filter);
     unindexed_runs::read_run_commits(&attachments.node.log, source, first_commit, entry).await
+}
+
+pub async fn list_related_runs(attachments: Arc<Attachments>, request: ListRelatedRuns) -> Result<Vec<BatchRun>> {
+    let lsn = attachments.node.log.get_head_without_restart(request.run.branch).await?.lsn;
+    let index = Index::open(&attachments, request.run.branch, lsn).await?;
+    let (runs, _) = runs::read_notable_runs(&index.branch, lsn).await?;
+    let members = index.find_run_commits(&request.run, &runs).await?;
+    index.find_related_runs(members).await
 }
 
 pub fn check_run_length(transaction_count: usize) -> Result<()> {
@@ -123,10 +133,7 @@ impl Index {
         let mut collector: Option<MemberCollector> = None;
         'scan: for start in (first_number..count).step_by(RUN_SCAN_LENGTH) {
             let numbers = (start..count).take(RUN_SCAN_LENGTH);
-            let keys: Vec<_> = numbers.clone().map(get_membership_key).collect();
-            let (commits, memberships) =
-                tokio::try_join!(self.read_commits(ring, numbers.clone()), read_values(&self.branch, &keys, self.lsn))?;
-            for (number, (commit, membership)) in numbers.zip(commits.into_iter().zip(memberships)) {
+            for (number, (commit, membership)) in numbers.clone().zip(self.read_batches(ring, numbers).await?) {
                 let end_time = collector.as_ref().map_or(*request.commit_times.end(), MemberCollector::get_end_time);
                 match &mut collector {
                     _ if commit.commit_time > end_time => break 'scan,
@@ -145,6 +152,48 @@ impl Index {
         let mut numbers = collector.map_or_else(Vec::new, |collector| collector.get_members().to_vec());
         numbers.sort_unstable();
         self.read_commits(ring, numbers.into_iter()).await
+    }
+
+    /// Reads the batches themselves, because a run without an entry is discarded when it closes. `members` is in log order.
+    async fn find_related_runs(&self, members: Vec<NotableCommit>) -> Result<Vec<BatchRun>> {
+        let member_lsns: HashSet<_> = members.iter().map(|commit| commit.lsn).collect();
+        let mut batches = members.into_iter().map(|commit| runs::build_run(commit, false));
+        let Some(mut total) = batches.next() else { return Ok(Vec::new()) };
+        batches.for_each(|batch| runs::extend_run(&mut total, batch));
+        let count = read_or_default(&self.branch, BATCH_COUNT_KEY, self.lsn).await?;
+        let ring = CommitRing { get_key: get_batch_key, count };
+        let (earlier_numbers, numbers) = tokio::try_join!(
+            self.find_range_until(ring, total.first_commit.commit_time - runs::MAX_BATCH_INTERVAL),
+            self.find_range_until(ring, total.last_commit_time + runs::MAX_BATCH_INTERVAL)
+        )?;
+        let mut related_runs = BTreeMap::<Lsn, BatchRun>::new();
+        for start in (earlier_numbers.end..numbers.end).step_by(RUN_SCAN_LENGTH) {
+            for (commit, membership) in self.read_batches(ring, (start..numbers.end).take(RUN_SCAN_LENGTH)).await? {
+                let (run, batch) =
+                    (membership.map_or(commit.lsn, |membership| membership.run), runs::build_run(commit, false));
+                if batch.first_commit.lsn == total.first_commit.lsn {
+                    // The request has left out the earlier batches of its own run.
+                    related_runs.remove(&run);
+                } else if !member_lsns.contains(&batch.first_commit.lsn) && runs::is_related(&total, &batch) {
+                    match related_runs.get_mut(&run) {
+                        Some(related_run) => runs::extend_run(related_run, batch),
+                        None => _ = related_runs.insert(run, batch),
+                    }
+                }
+            }
+        }
+        Ok(related_runs.into_values().collect())
+    }
+
+    async fn read_batches(
+        &self,
+        ring: CommitRing,
+        numbers: impl Iterator<Item = u64> + Clone,
+    ) -> Result<Vec<(NotableCommit, Option<RunMembership>)>> {
+        let keys: Vec<_> = numbers.clone().map(get_membership_key).collect();
+        let (commits, memberships) =
+            tokio::try_join!(self.read_commits(ring, numbers), read_values(&self.branch, &keys, self.lsn))?;
+        Ok(commits.into_iter().zip(memberships).collect())
     }
 
     async fn read_commits(

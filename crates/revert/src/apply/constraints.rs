@@ -4,9 +4,12 @@ use std::collections::BTreeMap;
 
 use branchline_postgres_format::Oid;
 use branchline_types::Result;
+use itertools::Itertools;
 
+use super::dependencies::KeyDependencies;
 use super::plan::RowWrite;
-use crate::catalog::{KeyLookup, KeyRole, Tables};
+use super::{Reverter, Target};
+use crate::catalog::{KeyCheck, KeyLookup, KeyRole, Tables};
 use crate::chains::ChainIndex;
 use crate::prefetch::prefetch_keys;
 use crate::session::{InputRows, Row, Session, SqlError, SqlResult, parse_position};
@@ -37,22 +40,28 @@ pub struct ChangedKeys {
     /// By table and index in its `key_checks`.
     buffered: BTreeMap<(Oid, usize), Keys>,
     spooled: Vec<((Oid, usize), SpoolEntry)>,
+    dependencies: KeyDependencies,
 }
 
 impl ChangedKeys {
     pub fn add_write(&mut self, tables: &Tables, write: &RowWrite, new_table: Oid) -> SqlResult<()> {
         let old = write.chain.live.map(|(location, _)| location.table).zip(write.old.as_ref());
         let new = write.new.as_ref().map(|row| (new_table, row));
-        for (version, other_version, roles) in
-            [(old, new, &[KeyRole::Parent][..]), (new, old, &[KeyRole::Child, KeyRole::DeferrableUnique])]
-        {
+        for (version, other_version, is_added) in [(old, new, false), (new, old, true)] {
             let Some((oid, row)) = version else { continue };
             let table = tables.get(&oid).ok_or(SqlError::Contention)?;
-            for (index, check) in table.key_checks.iter().enumerate().filter(|(_, check)| roles.contains(&check.role)) {
+            for (index, check) in
+                table.key_checks.iter().enumerate().filter(|(_, check)| check.role != KeyRole::Primary)
+            {
                 let key = table.extract_key(check, row);
                 let is_unchanged =
                     other_version.is_some_and(|other| other.0 == oid && table.extract_key(check, other.1) == key);
-                if !is_unchanged && key.iter().any(Option::is_some) {
+                if is_unchanged || key.iter().all(Option::is_none) {
+                    continue;
+                }
+                self.dependencies.add_change(write.index, check, &key, is_added);
+                // Only the removal of a parent's key, and the addition of any other, can violate the constraint.
+                if is_added != (check.role == KeyRole::Parent) {
                     self.buffered.entry((oid, index)).or_default().push((write.index, key));
                 }
             }
@@ -66,17 +75,32 @@ impl ChangedKeys {
         }
         Ok(())
     }
+}
+
+impl Reverter<'_> {
+    /// Keeps the keys to which a row of an unlogged table refers. A rehearsal's branch has no such rows, so it reads production's.
+    async fn filter_unlogged_references(&self, check: &KeyCheck, keys: &Keys) -> SqlResult<Keys> {
+        if self.target == Target::Live || check.unlogged_children.is_empty() || keys.is_empty() {
+            return Ok(Keys::new());
+        }
+        let (session, oids) = (self.mistake.open_live_session().await?, check.unlogged_children.iter().join(","));
+        session.prepare_owner(check.child.owner).await?;
+        let build_condition = |rows| format!("EXISTS (SELECT {rows} AND t.tableoid = ANY ('{{{oids}}}'))");
+        filter_keys(&session, &check.child, keys.clone(), build_condition).await
+    }
 
     /// Reports each row whose spooled key violates a constraint. For the other rows, its locks keep the constraints satisfied.
-    pub async fn find_violations(
+    pub(super) async fn find_violations(
         &self,
         session: &Session,
         tables: &Tables,
-        spool: &Spool,
+        changed_keys: &mut ChangedKeys,
+        includes_dependent_rows: bool,
         mut report: impl AsyncFnMut(Vec<ChainIndex>, String) -> SqlResult<()>,
     ) -> SqlResult<()> {
-        for &((oid, index), entry) in &self.spooled {
-            let (table, keys): (_, Keys) = (&tables[&oid], spool.read_value(entry)?);
+        let mut violating_rows = Vec::new();
+        for &((oid, index), entry) in &changed_keys.spooled {
+            let (table, keys): (_, Keys) = (&tables[&oid], self.values.spool.read_value(entry)?);
             let check = &table.key_checks[index];
             let violating_keys = if check.role == KeyRole::DeferrableUnique {
                 // No query sees the duplicate of an open transaction.
@@ -90,14 +114,20 @@ impl ChangedKeys {
                     format!("NOT EXISTS (SELECT {rows} FOR KEY SHARE OF t)")
                 })
                 .await?;
+                let unlogged_keys = self.filter_unlogged_references(check, &absent_keys).await?;
                 let used_keys =
                     filter_keys(session, &check.child, absent_keys, |rows| format!("EXISTS (SELECT {rows})")).await?;
-                [partial_keys, used_keys].concat()
+                [partial_keys, unlogged_keys, used_keys].concat()
             };
             if !violating_keys.is_empty() {
-                let rows = violating_keys.into_iter().map(|(row, _)| row).collect();
+                let rows: Vec<_> = violating_keys.into_iter().map(|(row, _)| row).collect();
+                violating_rows.extend(&rows);
                 report(rows, format!("its reversal violates constraint {:?}", check.name)).await?;
             }
+        }
+        if includes_dependent_rows && !violating_rows.is_empty() {
+            let rows = changed_keys.dependencies.find_dependent_rows(&violating_rows);
+            report(rows, "its reversal violates a constraint, because another row is a conflict".to_owned()).await?;
         }
         Ok(())
     }

@@ -25,21 +25,24 @@ pub async fn load_policies(session: &Session, options: &RevertTransactions) -> S
             let mut parts = catalog::parse_name(session, name).await?;
             let column_name = parts.pop();
             let oid = catalog::find_table(session, &parts).await?;
-            let table = &catalog::load_tables(session, [oid]).await?[&oid];
-            let index = table.columns.iter().position(|column| Some(&column.name) == column_name.as_ref());
-            let index = index.ok_or_else(|| build_error("does not exist"))?;
-            let problem = if table.root != oid {
-                "belongs to a partition; name the partitioned table"
-            } else if table.columns[index].is_generated {
-                "is generated"
-            } else if policy == Policy::Add && !table.columns[index].is_exact_number {
-                "is not a smallint, integer, bigint or numeric, so --add would not be exact"
-            } else if policies.insert((oid, index), policy).is_some_and(|other| other != policy) {
-                "has both --add and --keep"
-            } else {
-                continue;
-            };
-            return Err(build_error(problem).into());
+            // An inheritance child is a root of its own, and has its parent's columns under the same names.
+            let tables = catalog::load_tables(session, catalog::list_descendants(session, &[oid]).await?).await?;
+            for table in tables.values().filter(|table| table.oid == oid || table.oid == table.root) {
+                let index = table.columns.iter().position(|column| Some(&column.name) == column_name.as_ref());
+                let index = index.ok_or_else(|| build_error("does not exist"))?;
+                let problem = if table.root != table.oid {
+                    "belongs to a partition; name the partitioned table"
+                } else if table.columns[index].is_generated {
+                    "is generated"
+                } else if policy == Policy::Add && !table.columns[index].is_exact_number {
+                    "is not a smallint, integer, bigint or numeric, so --add would not be exact"
+                } else if policies.insert((table.oid, index), policy).is_some_and(|other| other != policy) {
+                    "has both --add and --keep"
+                } else {
+                    continue;
+                };
+                return Err(build_error(problem).into());
+            }
         }
     }
     Ok(policies)

@@ -3,6 +3,7 @@
 //! transactions.
 
 mod constraints;
+mod dependencies;
 mod merge;
 mod plan;
 mod replacements;
@@ -33,6 +34,8 @@ const ROWS_PER_BATCH: usize = 2000;
 const CONTENTION_TIMEOUT: Duration = Duration::from_secs(60);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(2);
 const ROW_LOCK_ATTEMPTS: u32 = 2;
+/// Each round reverts one more level of tables with foreign keys, but only one more batch of a linked list.
+const MAX_BATCH_ROUNDS: usize = 10;
 
 #[derive(Clone, Copy, PartialEq)]
 pub enum Target {
@@ -103,7 +106,7 @@ impl<'a> Reverter<'a> {
         }
         let (outcome, mut pending_rows) = (RefCell::new(Outcome::default()), collect_items(rows.iter().copied()));
         pending_rows.retain(|index| !self.replaced_rows.contains(index));
-        loop {
+        for _ in 0..MAX_BATCH_ROUNDS {
             self.revert_batches(sessions, &pending_rows, &outcome).await?;
             let previous_count = pending_rows.len();
             let notes = &mut outcome.borrow_mut().notes;

@@ -8,10 +8,12 @@ use tokio_postgres::types::Type;
 
 use super::merge::merge_row;
 use super::{Note, Reverter, Verdict};
-use crate::catalog::Tables;
+use crate::catalog::{Table, Tables};
 use crate::chains::{Chain, ChainIndex, ChainState};
 use crate::session::{Row, Session, SqlError, SqlResult, copy_row};
-use crate::values::read_versions;
+use crate::values::{is_inexact, read_versions};
+
+const PARTLY_REVERTED_REASON: &str = "partly reverted by a command with other XIDs";
 
 pub struct RowWrite {
     pub index: ChainIndex,
@@ -31,20 +33,43 @@ pub struct Plan {
     pub stale_rows: Vec<(ChainIndex, Chain)>,
 }
 
-/// Returns the reason for a conflict that does not depend on the values.
-fn find_conflict(chain: &Chain, should_merge: bool, has_insert_trigger: bool) -> Option<&'static str> {
+/// Returns the reason for a conflict that does not depend on the values. `roots` is the root table after the mistake, and now.
+fn find_conflict(chain: &Chain, should_merge: bool, roots: [&Table; 2]) -> Option<&'static str> {
     Some(match chain.state {
         ChainState::Clean => return None,
+        ChainState::WrittenSince if chain.has_unknown_partition => {
+            "moved since to a partition that is unlogged or foreign, or was rewritten or removed"
+        }
         ChainState::WrittenSince if chain.live.is_none() => "deleted since",
+        ChainState::WrittenSince if chain.has_moved_since && roots.iter().any(|root| root.has_unlogged_partition) => {
+            "moved to another partition since, beside an unlogged or foreign one"
+        }
         ChainState::WrittenSince if !should_merge => "written since",
-        ChainState::WrittenSince if chain.has_moved_since && has_insert_trigger => {
+        ChainState::WrittenSince if chain.has_moved_since && roots.iter().any(|root| root.has_insert_trigger) => {
             "moved to another partition since, beside a BEFORE INSERT trigger"
         }
         ChainState::WrittenSince => return None,
         ChainState::Interleaved => "written between two of the transactions; revert them one at a time, newest first",
-        ChainState::PartlyReverted | ChainState::Reverted { .. } => "partly reverted by a command with other XIDs",
+        ChainState::PartlyReverted | ChainState::Reverted { .. } => PARTLY_REVERTED_REASON,
         ChainState::Reapplied => "its reversal was reverted; revert the later XID instead",
     })
+}
+
+/// The error is the reason for a conflict.
+fn require_exact_values(table: &Table, old: Option<&Row>, new: Option<Row>) -> Result<Option<Row>, String> {
+    for ((index, value), column) in new.iter().flatten().enumerate().zip(&table.columns) {
+        if !column.is_generated
+            && value.as_deref().is_some_and(is_inexact)
+            && old.is_none_or(|old| old[index] != *value)
+        {
+            return Err(format!(
+                "the text of column {} does not reproduce its earlier value; copy the row from a restored branch, or leave \
+                 that column with --merge --keep",
+                column.name
+            ));
+        }
+    }
+    Ok(new)
 }
 
 impl Reverter<'_> {
@@ -91,9 +116,13 @@ impl Reverter<'_> {
                 continue;
             }
             let root = self.mistake.get_root_table(&chain);
-            let has_insert_trigger = root.has_insert_trigger || tables[&root.oid].has_insert_trigger;
-            let mut is_earlier_row = true;
-            let new = match (find_conflict(&chain, self.options.merge, has_insert_trigger), &after, &old) {
+            let conflict = match chain.state {
+                ChainState::PartlyReverted => Some(PARTLY_REVERTED_REASON),
+                _ if !chain.has_net_change() => None,
+                _ => find_conflict(&chain, self.options.merge, [root, &tables[&root.oid]]),
+            };
+            let (mut is_earlier_row, counter_count) = (true, counters.len());
+            let new = match (conflict, &after, &old) {
                 (Some(reason), ..) => Err(reason.to_owned()),
                 (None, Some(after), Some(live)) => {
                     let get_policy = |column| self.policies.get(&(root.oid, column)).copied();
@@ -117,9 +146,11 @@ impl Reverter<'_> {
                 }
                 (None, ..) => Ok(before),
             };
-            match new {
+            match new.and_then(|new| require_exact_values(root, old.as_ref(), new)) {
                 Ok(new) => plan.writes.push(RowWrite { index, chain, old, new, is_earlier_row }),
                 Err(reason) => {
+                    counters.truncate(counter_count);
+                    operands.iter_mut().for_each(|list| list.truncate(counter_count));
                     plan.conflicts.push((index, self.build_note(Verdict::Conflict, &reason, old.as_ref(), &chain)?))
                 }
             }

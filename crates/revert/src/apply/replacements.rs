@@ -16,8 +16,14 @@ use crate::values::RowValues;
 pub fn find_replaced_rows(mistake: &Mistake, values: &RowValues, rows: &[ChainIndex]) -> Result<LargeSet<ChainIndex>> {
     let (hasher, mut key_changes) = (foldhash::quality::RandomState::default(), collect_items([]));
     for &index in rows {
-        let table = mistake.get_root_table(&mistake.get_chain(index));
-        let [before, after] = values.map_row(index, |row| hasher.hash_one(table.extract_primary_key(row)))?;
+        let chain = mistake.get_chain(index);
+        let table = mistake.get_root_table(&chain);
+        // A partition can have a primary key that its root lacks.
+        let [before, after] = values.map_row(index, |is_after, row| {
+            let version = if is_after { chain.after } else { chain.before };
+            let partition = &mistake.tables[&version.expect("the version has values").location.table];
+            hasher.hash_one(partition.extract_primary_key(row))
+        })?;
         if before == after {
             continue;
         }

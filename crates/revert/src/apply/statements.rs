@@ -4,13 +4,13 @@ use branchline_postgres_format::Oid;
 use branchline_types::{Error, Result};
 
 use super::plan::RowWrite;
-use crate::catalog::{GENERATED_VALUE_PROBLEM, Table, Tables};
+use crate::catalog::{Column, GENERATED_VALUE_PROBLEM, Table, Tables};
 use crate::heap_records::Tid;
 use crate::prefetch::{prefetch_blocks, prefetch_keys, prefetch_toast_values, split_by_blocks};
 use crate::session::{
     InputRows, Session, SqlError, SqlResult, TID_PLAN, format_output, format_qualified_text, parse_position,
 };
-use crate::values::format_tid;
+use crate::values::{format_tid, remove_inexact_suffix};
 
 /// In the order that frees unique keys before it uses them.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -65,10 +65,12 @@ async fn prefetch_writes(session: &Session, tables: &Tables, writes: &[RowWrite]
     Ok(())
 }
 
+fn is_value_changed(write: &RowWrite, index: usize) -> bool {
+    write.new.as_ref().is_some_and(|new| write.old.as_ref().is_none_or(|old| old[index] != new[index]))
+}
+
 fn is_column_changed(writes: &[RowWrite], index: usize) -> bool {
-    writes.iter().any(|write| {
-        write.new.as_ref().is_some_and(|new| write.old.as_ref().is_none_or(|old| old[index] != new[index]))
-    })
+    writes.iter().any(|write| is_value_changed(write, index))
 }
 
 fn find_assignable_column(table: &Table) -> Option<usize> {
@@ -100,27 +102,43 @@ async fn run_statement(session: &Session, tables: &Tables, writes: &mut [RowWrit
     let (action, oid) = classify_write(&writes[0]);
     let table = &tables[&if action == Action::Move { tables[&oid].root } else { oid }];
     let indexes = list_written_columns(table, action, writes)?;
-    let format_version =
-        |(location, xmin): (crate::chains::Location, u32)| [format_tid(location.tid), xmin.to_string()];
-    let versions: Vec<_> = writes.iter().filter_map(|write| write.chain.live).map(format_version).collect();
+    // A row keeps the stored bytes of each column that it does not change. Its mask has a 1 for each other one.
+    let format_version = |write: &RowWrite| {
+        let (location, xmin) = write.chain.live?;
+        let mask = indexes.iter().map(|&index| if is_value_changed(write, index) { '1' } else { '0' }).collect();
+        Some([format_tid(location.tid), xmin.to_string(), mask])
+    };
+    let versions: Vec<_> = writes.iter().filter_map(format_version).collect();
+    let is_assigned = |row: usize, input: usize| action == Action::Insert || versions[row][2].as_bytes()[input] == b'1';
     let count = indexes.len();
-    let input_count = if action == Action::Insert { count } else { count + 2 };
+    let input_count = if action == Action::Insert { count } else { count + 3 };
     let InputRows { source, values } =
         InputRows::new(writes.len(), input_count, |row, input| match indexes.get(input) {
-            Some(&index) => writes[row].new.as_ref()?[index].as_deref(),
+            Some(&index) => writes[row].new.as_ref()?[index].as_deref().filter(|_| is_assigned(row, input)),
             None => Some(&versions[row][input - count]),
         });
     let columns = indexes.iter().map(|&index| &table.columns[index]);
     let names: Vec<_> = columns.clone().map(|column| column.quoted_name.as_str()).collect();
-    let casts: Vec<_> =
-        columns.enumerate().map(|(input, column)| format!("d.c{input}::{}", column.type_name)).collect();
+    let format_assignment = |(input, column): (usize, &Column)| {
+        let value = column.format_input(&format!("d.c{input}"));
+        if (0..writes.len()).all(|row| is_assigned(row, input)) {
+            return value;
+        }
+        let flag = format!("pg_catalog.substr(d.c{}, {}, 1)", count + 2, input + 1);
+        format!("CASE WHEN {flag} = '1' THEN {value} ELSE t.{} END", column.quoted_name)
+    };
+    let casts: Vec<_> = columns.enumerate().map(format_assignment).collect();
     let (name_list, casts) = (names.join(", "), casts.join(", "));
     let returned_columns =
         table.columns.iter().enumerate().filter(|(index, column)| column.is_generated || indexes.contains(index));
     let depends_on_settings = table.has_object_names || session.has_other_output_settings(table.owner);
     let outputs: String = returned_columns
-        .map(|(_, column)| format!("t.{}", column.quoted_name))
-        .map(|value| if depends_on_settings { format_qualified_text(table.owner, &value) } else { value })
+        .map(|(_, column)| (column.format_text(&format!("t.{}", column.quoted_name)), column.has_fixed_text))
+        .map(
+            |(value, is_fixed)| {
+                if depends_on_settings && !is_fixed { format_qualified_text(table.owner, &value) } else { value }
+            },
+        )
         .map(|value| format!(", {}", format_output(&value)))
         .collect();
     let condition = format!("t.ctid = d.c{count}::tid AND t.xmin = d.c{}::xid AND t.tableoid = '{oid}'", count + 1);
@@ -155,12 +173,15 @@ async fn run_statement(session: &Session, tables: &Tables, writes: &mut [RowWrit
         for (index, value) in writes[position].new.iter_mut().flatten().enumerate() {
             let column = &table.columns[index];
             if column.is_generated {
-                let expected_value = std::mem::replace(value, returned_values.next().flatten());
+                let expected_value = remove_inexact_suffix(std::mem::replace(value, returned_values.next().flatten()));
                 if is_earlier_row && *value != expected_value {
                     let reason = format!("its generated column {} {GENERATED_VALUE_PROBLEM}", column.quoted_name);
                     return Err(table.build_refusal(&reason).into());
                 }
-            } else if indexes.binary_search(&index).is_ok() && returned_values.next().as_ref() != Some(value) {
+            } else if let Ok(input) = indexes.binary_search(&index)
+                && returned_values.next().as_ref() != Some(value)
+                && is_assigned(position, input)
+            {
                 let reason = format!("a cast from text changes the values of {}; drop that cast", column.quoted_name);
                 return Err(table.build_refusal(&reason).into());
             }
@@ -178,7 +199,9 @@ pub async fn execute_writes(
     // Only a new version tells the reversal of one of several transactions that their sum is reverted, even if that is zero.
     let needs_version = |RowWrite { chain, old, new, .. }: &RowWrite| {
         old != new
-            || chain.has_several_commits() && find_assignable_column(&tables[&chain.last_location.table]).is_some()
+            || old.is_some()
+                && chain.has_several_commits()
+                && find_assignable_column(&tables[&chain.last_location.table]).is_some()
     };
     let get_group = |write: &RowWrite| needs_version(write).then(|| classify_write(write));
     writes.sort_by_cached_key(get_group);

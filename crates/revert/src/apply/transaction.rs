@@ -44,7 +44,7 @@ impl Reverter<'_> {
         rows: &[ChainIndex],
         locking: Locking,
     ) -> SqlResult<Outcome> {
-        let mut outcome = Outcome::default();
+        let (mut outcome, mut is_first_pass) = (Outcome::default(), true);
         loop {
             let tables = self.begin_transaction(session, rows, locking).await?;
             let mut attempt =
@@ -65,7 +65,9 @@ impl Reverter<'_> {
                 }
                 Ok(())
             };
-            attempt.keys.find_violations(session, &attempt.tables, &self.values.spool, record_violations).await?;
+            let Attempt { tables, keys, .. } = &mut attempt;
+            self.find_violations(session, tables, keys, !is_first_pass, record_violations).await?;
+            is_first_pass = false;
             let is_permitted = self.target == Target::Live && (self.options.skip_conflicts || !outcome.has_conflicts());
             if !has_violations && (self.options.batched || is_permitted) && !attempt.reverted_roots.is_empty() {
                 self.commit_transaction(&attempt).await?;
@@ -81,7 +83,8 @@ impl Reverter<'_> {
     }
 
     async fn commit_transaction(&self, Attempt { session, tables, reverted_roots, .. }: &Attempt<'_>) -> SqlResult<()> {
-        let names: Vec<_> = reverted_roots.iter().map(|root| tables[root].listed_name.as_str()).collect();
+        let get_name = |root| tables.get(root).unwrap_or(&self.mistake.tables[root]).listed_name.as_str();
+        let names: Vec<_> = reverted_roots.iter().map(get_name).collect();
         let query = format!("SELECT pg_current_xact_id()::text FROM set_config('{REVERTED_TABLES_SETTING}', $1, true)");
         let xids: Vec<u64> = session.query_json(&query, &[(&names.join("\n"), Type::TEXT)]).await?;
         // After a failed commit, only the log tells the outcome, so the whole job starts again.
@@ -99,6 +102,9 @@ impl Reverter<'_> {
         let mut exclusive_roots = BTreeSet::new();
         for index in rows {
             let chain = self.mistake.get_chain(*index);
+            if !chain.has_net_change() {
+                continue;
+            }
             let root = self.mistake.get_root_table(&chain).oid;
             exclusive_roots.extend(self.replaced_rows.contains(index).then_some(root));
             oids.extend(
@@ -123,6 +129,7 @@ impl Reverter<'_> {
         }
         let mut locks = Vec::new();
         for table in tables.values() {
+            table.require_uncompressed()?;
             if let Some(obstacle) = table.obstacles.first() {
                 return Err(table.build_refusal(obstacle).into());
             }
@@ -229,7 +236,7 @@ impl Reverter<'_> {
                     continue;
                 }
             }
-            let is_merged = write.chain.state != ChainState::Clean;
+            let is_merged = write.chain.state != ChainState::Clean && write.chain.has_net_change();
             if is_merged {
                 outcome.notes.insert(write.index, build_note(Verdict::Merged, "written since")?);
             }

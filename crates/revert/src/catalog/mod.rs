@@ -1,5 +1,7 @@
 //! Table definitions, and the check that a row means the same in two states.
 
+mod hypertables;
+
 use std::collections::BTreeMap;
 
 use branchline_postgres_format::Oid;
@@ -7,8 +9,10 @@ use branchline_types::{Error, Result};
 use serde::Deserialize;
 use tokio_postgres::types::Type;
 
+pub use self::hypertables::{Hypertables, load_hypertables};
 use crate::NamedValues;
-use crate::session::{Row, Session, SqlError, SqlResult};
+use crate::session::{Row, Session, SqlError, SqlResult, format_output};
+use crate::values::remove_inexact_suffix;
 
 const FIRST_NORMAL_OID: Oid = 16_384;
 
@@ -27,8 +31,6 @@ pub struct Table {
     pub listed_name: String,
     /// The table itself, unless it is a partition.
     pub root: Oid,
-    /// The table and the partitioned tables above it.
-    pub lineage: Vec<Oid>,
     kind: char,
     pub owner: Oid,
     pub tablespace: Oid,
@@ -42,6 +44,13 @@ pub struct Table {
     pub has_object_names: bool,
     /// For a root: a partition has a `BEFORE INSERT` trigger, whose writes cannot be told from the second half of a move.
     pub has_insert_trigger: bool,
+    /// For a root: a move to one of its partitions logs no insertion.
+    pub has_unlogged_partition: bool,
+    /// Its extension can depend on its triggers, and on its agreement with other objects.
+    pub is_extension_member: bool,
+    pub is_hypertable: bool,
+    /// It is a compressed chunk of a hypertable, or stores one. So its tuples are not its rows.
+    pub is_compressed: bool,
     /// Why no reversal can write the table, each with the next step.
     pub obstacles: Vec<String>,
     pub key_checks: Vec<KeyCheck>,
@@ -55,6 +64,14 @@ pub struct Column {
     /// The OID and the modifier.
     type_id: (Oid, i32),
     pub type_name: String,
+    /// Without domains and modifiers.
+    base_type_name: String,
+    /// It contains a type whose output function can lose information, or one that PostgreSQL does not define.
+    has_inexact_texts: bool,
+    /// Equal results of the send function mean equal values.
+    has_binary_format: bool,
+    /// No setting changes a value's text.
+    pub has_fixed_text: bool,
     pub is_generated: bool,
     /// `GENERATED ALWAYS AS IDENTITY`.
     pub is_identity: bool,
@@ -80,6 +97,8 @@ pub struct KeyCheck {
     pub role: KeyRole,
     pub is_match_full: bool,
     columns: Vec<String>,
+    /// The tables of `child` that are empty on a temporary branch.
+    pub unlogged_children: Vec<Oid>,
     pub parent: KeyLookup,
     pub child: KeyLookup,
 }
@@ -94,9 +113,52 @@ pub struct KeyLookup {
     pub condition: String,
 }
 
+impl Column {
+    /// `xml_out` drops a document's declaration, but a cast keeps the stored text.
+    fn get_text_cast(&self) -> &'static str {
+        match self.base_type_name.as_str() {
+            "xml" => "::text",
+            "xml[]" => "::text[]",
+            _ => "",
+        }
+    }
+
+    /// Returns an expression whose output is the text in which `value` travels.
+    pub fn format_text(&self, value: &str) -> String {
+        format!("{value}{}", self.get_text_cast())
+    }
+
+    /// Returns an expression for the value that has traveled as `text`.
+    pub fn format_input(&self, text: &str) -> String {
+        format!("{text}{}::{}", self.get_text_cast(), self.type_name)
+    }
+
+    /// Returns a condition that `value` equals the result of parsing its text, unless every value of the type does.
+    pub fn format_exactness_check(&self, value: &str) -> Option<String> {
+        if !self.has_inexact_texts || !self.get_text_cast().is_empty() {
+            return None;
+        }
+        let (text, name) = (format_output(value), &self.base_type_name);
+        let (stored, parsed) = (format!("ROW({value}::{name})"), format!("ROW(({text})::{name})"));
+        let mut condition = format!("record_image_eq({stored}, {parsed})");
+        // The bytes can also have a cache, such as a geometry's bounding box.
+        if self.has_binary_format {
+            condition += &format!(" OR record_send({stored}) = record_send({parsed})");
+        }
+        let literal = name.replace('\'', "''");
+        Some(format!(
+            "CASE WHEN num_nulls({value}) = 1 THEN true WHEN pg_input_is_valid({text}, '{literal}') THEN {condition} ELSE false END"
+        ))
+    }
+}
+
 impl Table {
     pub fn is_user_table(&self) -> bool {
         self.oid >= FIRST_NORMAL_OID && matches!(self.kind, 'r' | 'p')
+    }
+
+    pub fn is_partitioned(&self) -> bool {
+        self.kind == 'p'
     }
 
     pub fn build_refusal(&self, reason: &str) -> Error {
@@ -104,6 +166,11 @@ impl Table {
             "table {0} cannot be compared or reverted exactly: {reason}, or pass --skip-table {0}",
             self.name
         ))
+    }
+
+    pub fn require_uncompressed(&self) -> Result<()> {
+        let reason = "TimescaleDB has compressed its rows; copy the rows from a restored branch";
+        if self.is_compressed { Err(self.build_refusal(reason)) } else { Ok(()) }
     }
 
     /// Refuses the table unless its TIDs and its rows' texts mean the same in the state that `tables` describes.
@@ -139,12 +206,13 @@ impl Table {
     }
 
     pub fn name_values(&self, row: Row) -> NamedValues {
-        self.columns.iter().map(|column| column.name.clone()).zip(row).collect()
+        self.columns.iter().map(|column| column.name.clone()).zip(row.into_iter().map(remove_inexact_suffix)).collect()
     }
 
     pub fn name_primary_key(&self, row: &Row) -> Option<NamedValues> {
         let values = self.columns.iter().zip(row).filter(|(column, _)| column.is_key);
-        let key: NamedValues = values.map(|(column, value)| (column.name.clone(), value.clone())).collect();
+        let key: NamedValues =
+            values.map(|(column, value)| (column.name.clone(), remove_inexact_suffix(value.clone()))).collect();
         (!key.is_empty()).then_some(key)
     }
 }
@@ -152,7 +220,9 @@ impl Table {
 /// Omits the tables that do not exist.
 pub async fn load_tables(session: &Session, oids: impl IntoIterator<Item = Oid>) -> SqlResult<Tables> {
     let oids: Vec<_> = oids.into_iter().collect();
-    let tables: Vec<Table> = session.query_json(include_str!("tables.sql"), &[(&oids, Type::OID_ARRAY)]).await?;
+    let Hypertables { roots, compressed_chunks } = load_hypertables(session).await?;
+    let parameters = [&oids, &roots, &compressed_chunks].map(|list| (list as _, Type::OID_ARRAY));
+    let tables: Vec<Table> = session.query_json(include_str!("tables.sql"), &parameters).await?;
     Ok(tables.into_iter().map(|table| (table.oid, table)).collect())
 }
 
@@ -165,19 +235,25 @@ pub async fn load_tables_of_files(session: &Session, file_numbers: &[u32]) -> Sq
     load_tables(session, session.query_json(query, &[(&file_numbers, Type::OID_ARRAY)]).await?).await
 }
 
+/// Returns `tables` with their partitions and inheritance children at every level.
+pub async fn list_descendants(session: &Session, tables: &[Oid]) -> SqlResult<Vec<Oid>> {
+    let query = "WITH RECURSIVE tree (member) AS (SELECT unnest($1) UNION SELECT inhrelid FROM tree JOIN pg_inherits ON inhparent = member) \
+        SELECT member::text FROM tree";
+    session.query_json(query, &[(&tables, Type::OID_ARRAY)]).await
+}
+
 /// A table whose changes are not in the WAL.
 #[derive(Deserialize)]
 pub struct UnloggedTable {
     pub oid: Oid,
     pub name: String,
-    pub lineage: Vec<Oid>,
     /// `history` lists a partition under its root's name.
     pub listed_name: String,
 }
 
 pub async fn list_unlogged_tables(session: &Session) -> SqlResult<Vec<UnloggedTable>> {
     let query = "SELECT json_build_object('name', c.oid::regclass::text, 'listed_name', nspname || '.' || r.relname, \
-            'oid', c.oid::int8, 'lineage', ARRAY[c.oid, r.oid]::int8[])::text \
+            'oid', c.oid::int8)::text \
         FROM pg_class c JOIN pg_class r ON r.oid = coalesce(pg_partition_root(c.oid)::oid, c.oid) \
             JOIN pg_namespace n ON n.oid = r.relnamespace \
         WHERE c.relkind = 'f' OR c.relkind = 'r' AND (c.relpersistence = 'u' \
@@ -201,7 +277,7 @@ pub async fn find_table(session: &Session, name_parts: &[String]) -> SqlResult<O
         _ => return Err(Error::invalid_input(format!("{:?} is not SCHEMA.TABLE", name_parts.join("."))).into()),
     };
     let query = "SELECT c.oid::text FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace \
-        WHERE nspname = $1::name AND relname = $2::name";
+        WHERE nspname = $1::name AND relname = $2::name AND relkind IN ('r', 'p', 'm', 'f')";
     let oid = session.query_json(query, &[(&schema, Type::TEXT), (name, Type::TEXT)]).await?.pop();
     let database = &session.database_name;
     Ok(oid.ok_or_else(|| Error::invalid_input(format!("{database} had no table {schema}.{name} at the last commit")))?)

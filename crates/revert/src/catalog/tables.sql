@@ -1,7 +1,22 @@
--- Describes each table whose OID is in $1, as the JSON of a `Table`.
+-- Describes each table whose OID is in $1, as the JSON of a `Table`. $2 has the hypertables, and $3 their compressed chunks.
+WITH RECURSIVE type_parts (type, part, is_base) AS (
+  -- The types of which each column's type consists. `is_base` marks the type itself and those below its domains.
+  SELECT atttypid, atttypid, true FROM pg_attribute WHERE attrelid = ANY ($1) AND attnum > 0
+  UNION
+  SELECT type, inner_type, is_base AND typtype = 'd' AND inner_type = typbasetype FROM type_parts JOIN pg_type t ON t.oid = part, LATERAL (
+    VALUES (typelem), (typbasetype) UNION ALL
+    SELECT atttypid FROM pg_attribute WHERE attrelid = typrelid AND attnum > 0 UNION ALL
+    SELECT rngsubtype FROM pg_range WHERE part IN (rngtypid, rngmultitypid)) parts (inner_type)
+), type_facts AS MATERIALIZED (
+  SELECT type, min(part) FILTER (WHERE is_base AND typtype <> 'd') AS base_type,
+    bool_or(part = ANY ('{xml,tsquery}'::regtype[]::oid[])
+      OR part >= 16384 AND typtype = 'b' AND typinput <> 'array_in'::regproc) AS has_inexact_texts,
+    bool_and(typsend <> 0 AND part <> 'xml'::regtype) AS has_binary_format
+  FROM type_parts JOIN pg_type t ON t.oid = part GROUP BY type
+)
 SELECT json_build_object(
   'oid', c.oid::int8, 'name', format('%I.%I', nspname, c.relname), 'listed_name', nspname || '.' || c.relname,
-  'root', root::int8, 'lineage', lineage::int8[], 'kind', c.relkind, 'owner', c.relowner::int8,
+  'root', root::int8, 'kind', c.relkind, 'owner', c.relowner::int8,
   'tablespace', coalesce(nullif(c.reltablespace, 0), dattablespace)::int8,
   'file', pg_relation_filenode(c.oid)::int8, 'toast_file', pg_relation_filenode(c.reltoastrelid)::int8,
   'columns', ARRAY(
@@ -9,9 +24,11 @@ SELECT json_build_object(
       'number', a.attnum, 'name', a.attname, 'quoted_name', quote_ident(a.attname),
       'type_id', ARRAY[a.atttypid::int8, a.atttypmod], 'type_name', format_type(a.atttypid, a.atttypmod),
       'is_generated', a.attgenerated <> '', 'is_identity', a.attidentity = 'a',
-      'is_exact_number', coalesce(nullif(typbasetype, 0), a.atttypid) = ANY ('{int2,int4,int8,numeric}'::regtype[]::oid[]),
+      'base_type_name', format_type(base_type, -1), 'has_inexact_texts', has_inexact_texts, 'has_binary_format', has_binary_format,
+      'has_fixed_text', base_type = ANY ('{bool,int2,int4,int8,numeric,text,varchar,bpchar,uuid,json,jsonb}'::regtype[]::oid[]),
+      'is_exact_number', base_type = ANY ('{int2,int4,int8,numeric}'::regtype[]::oid[]),
       'is_key', EXISTS (SELECT FROM pg_constraint WHERE conrelid = c.oid AND contype = 'p' AND a.attnum = ANY (conkey)))
-    FROM pg_attribute a JOIN pg_attribute r ON r.attrelid = root AND r.attname = a.attname JOIN pg_type t ON t.oid = a.atttypid
+    FROM pg_attribute a JOIN pg_attribute r ON r.attrelid = root AND r.attname = a.attname JOIN type_facts ON type = a.atttypid
     WHERE a.attrelid = c.oid AND a.attnum > 0 AND NOT a.attisdropped AND a.attgenerated <> 'v' ORDER BY r.attnum),
   'type_definitions', ARRAY(
     SELECT format('%s %s', oid, enumlabel) FROM pg_enum WHERE enumtypid = ANY (types) UNION ALL
@@ -21,6 +38,13 @@ SELECT json_build_object(
   'has_insert_trigger', EXISTS (
     -- The low bits of tgtype are ROW, BEFORE and INSERT.
     SELECT FROM pg_trigger WHERE tgtype & 7 = 7 AND c.relkind = 'p' AND pg_partition_root(tgrelid) = root),
+  'has_unlogged_partition', c.relkind = 'p' AND EXISTS (
+    SELECT FROM pg_partition_tree(root) JOIN pg_class p ON p.oid = relid
+    WHERE isleaf AND (p.relpersistence = 'u' OR p.relam NOT IN (SELECT oid FROM pg_am WHERE amhandler = 'heap_tableam_handler'::regproc))),
+  'is_extension_member', EXISTS (SELECT FROM pg_depend WHERE classid = 'pg_class'::regclass AND objid = ANY (lineage) AND deptype = 'e'),
+  'is_hypertable', c.oid = ANY ($2),
+  'is_compressed', c.oid = ANY ($3) OR EXISTS (
+    SELECT FROM pg_type WHERE oid = ANY (types) AND typname = 'compressed_data' AND typnamespace = to_regnamespace('_timescaledb_internal')),
   'obstacles', ARRAY(
     SELECT format('its trigger %I would fire; run ALTER TABLE %s ENABLE TRIGGER %1$I for the reversal', tgname, c.oid::regclass)
     FROM pg_trigger WHERE tgrelid = c.oid AND tgenabled IN ('A', 'R') UNION ALL
@@ -49,13 +73,16 @@ SELECT json_build_object(
         AND (amopfamily, amoplefttype, amoprighttype, amopstrategy) = (opcfamily, opcintype, opcintype, 3))
     SELECT json_build_object(
       'name', conname, 'role', role, 'is_match_full', is_full, 'columns', array_agg(own.attname ORDER BY position),
+      'unlogged_children', ARRAY(
+        SELECT oid::int8 FROM pg_class WHERE oid = ANY (child || ARRAY(SELECT relid::oid FROM pg_partition_tree(child)))
+          AND relpersistence = 'u' ORDER BY 1),
       'parent', json_build_object(
-        'table', CASE pc.relkind WHEN 'r' THEN 'ONLY ' ELSE '' END || parent::regclass::text, 'owner', pc.relowner::int8,
+        'table', CASE WHEN pc.relkind = 'r' AND parent <> ALL ($2) THEN 'ONLY ' ELSE '' END || parent::regclass::text, 'owner', pc.relowner::int8,
         'oid', parent::int8, 'column_numbers', array_agg(parent_column ORDER BY position),
         'condition', string_agg(format('t.%I::%s OPERATOR(%s.%s) %s::%s',
           pa.attname, format_type(po.oprleft, -1), po.oprnamespace::regnamespace, po.oprname, input, format_type(po.oprright, -1)), ' AND ' ORDER BY position)),
       'child', json_build_object(
-        'table', CASE cc.relkind WHEN 'r' THEN 'ONLY ' ELSE '' END || child::regclass::text, 'owner', cc.relowner::int8,
+        'table', CASE WHEN cc.relkind = 'r' AND child <> ALL ($2) THEN 'ONLY ' ELSE '' END || child::regclass::text, 'owner', cc.relowner::int8,
         'oid', child::int8, 'column_numbers', array_agg(child_column ORDER BY position),
         'condition', string_agg(format('%s::%s OPERATOR(%s.%s) t.%I::%s',
           input, format_type(co.oprleft, -1), co.oprnamespace::regnamespace, co.oprname, ca.attname, format_type(co.oprright, -1)), ' AND ' ORDER BY position)))
@@ -66,17 +93,13 @@ SELECT json_build_object(
     GROUP BY keys.oid, conname, role, is_full, parent, child, pc.relkind, pc.relowner, cc.relkind, cc.relowner ORDER BY keys.oid, role)
 )::text
 FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace JOIN pg_database ON datname = current_database(),
+  LATERAL (SELECT ARRAY(
+    WITH RECURSIVE tree (member) AS (SELECT c.oid UNION SELECT inhparent FROM tree JOIN pg_inherits ON inhrelid = member)
+    TABLE tree ORDER BY 1) AS ancestors OFFSET 0) inheritance,
   LATERAL (SELECT
     coalesce(pg_partition_root(c.oid)::oid, c.oid) AS root,
-    c.oid || ARRAY(SELECT relid::oid FROM pg_partition_ancestors(c.oid)) AS lineage,
-    ARRAY(
-      WITH RECURSIVE used (type) AS (
-        SELECT atttypid FROM pg_attribute WHERE attrelid = c.oid AND attnum > 0
-        UNION
-        SELECT part FROM used JOIN pg_type t ON t.oid = type, LATERAL (
-          VALUES (typelem), (typbasetype) UNION ALL
-          SELECT atttypid FROM pg_attribute WHERE attrelid = typrelid AND attnum > 0 UNION ALL
-          SELECT rngsubtype FROM pg_range WHERE type IN (rngtypid, rngmultitypid)) parts (part))
-      TABLE used) AS types
+    -- The tables whose foreign keys cover this one. An ordinary inheritance child has only its own.
+    ARRAY(SELECT member FROM unnest(ancestors) member WHERE member = c.oid OR c.relispartition OR member = ANY ($2)) AS lineage,
+    ARRAY(SELECT part FROM type_parts WHERE type IN (SELECT atttypid FROM pg_attribute WHERE attrelid = c.oid AND attnum > 0)) AS types
     OFFSET 0) facts
 WHERE c.oid = ANY ($1)

@@ -72,6 +72,8 @@ pub struct Chain {
     pub later_xid: u64,
     /// Another transaction has moved it to another partition.
     pub has_moved_since: bool,
+    /// That move has ended the chain.
+    pub has_unknown_partition: bool,
     /// Orders the mistake's last writes of the rows.
     pub write_number: u64,
     /// The version that the mistake's last write created, or else deleted.
@@ -97,6 +99,7 @@ struct Write {
     xid: Xid,
     old: Option<Location>,
     new: Option<Location>,
+    is_move: bool,
 }
 
 pub struct ChainTracker {
@@ -158,6 +161,10 @@ impl ChainTracker {
         }
     }
 
+    pub fn add_files(&mut self, files: impl Iterator<Item = (RelationId, FileRole)>) {
+        self.files.extend(files);
+    }
+
     pub fn add_event(&mut self, xid: Xid, event: WalEvent) -> Result<()> {
         match event {
             WalEvent::Change(file, change) => return self.add_change(xid, file, change),
@@ -210,10 +217,11 @@ impl ChainTracker {
         if let Some((source, source_root)) = self.pending_moves.remove(&xid) {
             if let (Some(FileRole::Table { table, root }), HeapChange::Insert(tid)) = (role, change)
                 && root == source_root
+                && table != source.table
             {
-                return self.add_write(xid, Some(source), Some(Location { table, tid }));
+                return self.add_move(xid, source, Some(Location { table, tid }));
             }
-            self.add_write(xid, Some(source), None)?;
+            self.add_move(xid, source, None)?;
         }
         let Some(FileRole::Table { table, root }) = role else { return Ok(()) };
         let locate = |tid| Some(Location { table, tid });
@@ -232,11 +240,19 @@ impl ChainTracker {
     }
 
     fn add_write(&mut self, xid: Xid, old: Option<Location>, new: Option<Location>) -> Result<()> {
+        self.route_write(Write { number: self.write_count + 1, xid, old, new, is_move: false })
+    }
+
+    /// `target` is `None` if the WAL has no insertion into a known partition.
+    fn add_move(&mut self, xid: Xid, source: Location, target: Option<Location>) -> Result<()> {
+        self.route_write(Write { number: self.write_count + 1, xid, old: Some(source), new: target, is_move: true })
+    }
+
+    fn route_write(&mut self, write @ Write { xid, old, new, .. }: Write) -> Result<()> {
         if self.chains.len() >= ChainIndex::MAX as usize {
             return Err(Error::refused(format!("the transactions have changed over {} rows", ChainIndex::MAX)));
         }
         self.write_count += 1;
-        let write = Write { number: self.write_count, xid, old, new };
         if let Some(&commit) = self.open_xids.get(&xid) {
             return self.apply_mistake(commit, write);
         }
@@ -264,6 +280,7 @@ impl ChainTracker {
                 state: ChainState::Clean,
                 later_xid: 0,
                 has_moved_since: false,
+                has_unknown_partition: false,
                 write_number: 0,
                 last_location,
                 first_commit: commit,
@@ -297,7 +314,7 @@ impl ChainTracker {
         let (mut writes, mut marked_rows, mut reversals) = (collect_items([]), collect_items([]), collect_items([]));
         for xid in subtransactions.chain([xid]) {
             if let Some((source, _)) = self.pending_moves.remove(&xid) {
-                self.add_write(xid, Some(source), None)?;
+                self.add_move(xid, source, None)?;
             }
             self.open_xids.remove(&xid);
             self.pending_writes.move_items(xid, &mut writes);
@@ -325,7 +342,8 @@ impl ChainTracker {
     fn apply_other_write(&mut self, write: Write, is_reversal: bool) -> Result<()> {
         if let Some(index) = write.old.and_then(|old| self.live_chains.remove(&old)) {
             let chain = self.record_later_write(index);
-            chain.has_moved_since |= write.old.zip(write.new).is_some_and(|(old, new)| old.table != new.table);
+            chain.has_moved_since |= write.is_move;
+            chain.has_unknown_partition = write.is_move && write.new.is_none();
             if is_reversal {
                 chain.state = ChainState::PartlyReverted;
             } else if chain.state == ChainState::Clean {

@@ -138,6 +138,13 @@ pub struct ListRunCommits {
 }
 define_call!(ListRunCommits => Vec<NotableCommit>);
 
+/// Returns the other batches with which the client of `run` changed its tables in its period, added up by their own runs.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct ListRelatedRuns {
+    pub run: ListRunCommits,
+}
+define_call!(ListRelatedRuns => Vec<BatchRun>);
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct NotableCommit {
     pub commit_time: Timestamp,

@@ -53,11 +53,30 @@ pub struct RepairImport {
 }
 define_call!(RepairImport => ());
 
+/// Compares `password` with the role's on the branch's server, in a transaction that commits.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct CheckRolePassword {
+    pub branch: BranchId,
+    pub role: String,
+    pub password: Secret,
+}
+define_call!(CheckRolePassword => PasswordState);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum PasswordState {
+    Current,
+    Changed,
+    Unset,
+    RoleIsAbsent,
+}
+
 /// Commits a transaction that sets the role's password on the branch's server.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct SetRolePassword {
     pub branch: BranchId,
     pub role: String,
     pub password: Secret,
+    #[serde(default)]
+    pub creates_role: bool,
 }
 define_call!(SetRolePassword => ());
