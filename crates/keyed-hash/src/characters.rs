@@ -22,9 +22,13 @@ const RANGES: [RangeInclusive<char>; 9] = [
     '\u{2000}'..='\u{ffff}',
     '\u{10000}'..=char::MAX,
 ];
+/// Unicode 17 pairs these, and PostgreSQL 18 has Unicode 16. Each group is an alphabet without case, after those of `RANGES`.
+const UNPAIRED_LETTERS: [&[RangeInclusive<char>]; 2] =
+    [&['\u{a7ce}'..='\u{a7cf}', '\u{a7d2}'..='\u{a7d5}'], &['\u{16ea0}'..='\u{16eb8}', '\u{16ebb}'..='\u{16ed3}']];
 const CASE_CLASS_COUNT: usize = 3;
+const RANGE_ALPHABET_COUNT: usize = CASE_CLASS_COUNT * RANGES.len();
 /// Each range has one alphabet for each `CaseClass`. It omits the uppercase letters of the class `Paired`.
-static ALPHABETS: [OnceLock<Vec<char>>; CASE_CLASS_COUNT * RANGES.len()] = [const { OnceLock::new() }; _];
+static ALPHABETS: [OnceLock<Vec<char>>; RANGE_ALPHABET_COUNT + UNPAIRED_LETTERS.len()] = [const { OnceLock::new() }; _];
 
 enum CaseClass {
     /// See `find_case_pair`.
@@ -62,17 +66,28 @@ struct Symbol {
     is_uppercase: bool,
 }
 
+/// Returns the index of the character's alphabet, and the character that represents it there.
+fn find_alphabet(character: char) -> Option<(usize, char)> {
+    let has_character = |ranges: &&[RangeInclusive<char>]| ranges.iter().any(|range| range.contains(&character));
+    if let Some(index) = UNPAIRED_LETTERS.iter().position(has_character) {
+        return Some((RANGE_ALPHABET_COUNT + index, character));
+    }
+    let (folded, class) = fold_character(character);
+    Some((CASE_CLASS_COUNT * RANGES.iter().position(|range| range.contains(&folded))? + class as usize, folded))
+}
+
 fn get_alphabet(index: usize) -> &'static [char] {
-    let is_member = |character: &char| {
-        let (folded, class) = fold_character(*character);
-        folded == *character && class as usize == index % CASE_CLASS_COUNT
-    };
-    ALPHABETS[index].get_or_init(|| RANGES[index / CASE_CLASS_COUNT].clone().filter(is_member).collect())
+    ALPHABETS[index].get_or_init(|| match index.checked_sub(RANGE_ALPHABET_COUNT) {
+        Some(group) => UNPAIRED_LETTERS[group].iter().cloned().flatten().collect(),
+        None => {
+            let is_member = |character: &char| find_alphabet(*character) == Some((index, *character));
+            RANGES[index / CASE_CLASS_COUNT].clone().filter(is_member).collect()
+        }
+    })
 }
 
 fn classify_character(character: char) -> Option<(Symbol, Digit)> {
-    let (folded, class) = fold_character(character);
-    let alphabet_index = CASE_CLASS_COUNT * RANGES.iter().position(|range| range.contains(&folded))? + class as usize;
+    let (alphabet_index, folded) = find_alphabet(character)?;
     let alphabet = get_alphabet(alphabet_index);
     let value = alphabet.binary_search(&folded).expect("a range's alphabets have all of its folded characters");
     let digit = Digit { value: value as u32, radix: alphabet.len() as u32 };

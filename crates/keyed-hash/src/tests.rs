@@ -89,3 +89,9 @@ fn result_depends_on_the_key_and_on_every_character() {
         assert!(equal_count < 9, "{result} resembles {other}");
     }
 }
+
+/// The alphabets come from the compiler's tables, so another version would change the hashes of existing templates.
+#[test]
+fn compiler_has_the_unicode_version_of_the_alphabets() {
+    assert_eq!(char::UNICODE_VERSION, (17, 0, 0));
+}

@@ -9,12 +9,14 @@ use crate::session::SessionPool;
 /// A connection limit of -2 marks an interrupted `DROP DATABASE`.
 const DATABASES_QUERY: &str = "SELECT json_build_array(datname, encoding = pg_char_to_encoding('UTF8'))::text \
     FROM pg_database WHERE datconnlimit <> -2 ORDER BY datname";
+/// A partition's key can be valid while that of its partitioned table is not.
 const FOREIGN_KEYS_QUERY: &str = "SELECT json_build_object('name', conname, 'table_name', conrelid::regclass::text, \
     'definition', pg_get_constraintdef(oid), 'is_validated', convalidated, 'table_oids', ARRAY[conrelid, confrelid]::int8[], \
     'column_pairs', (SELECT json_agg(ARRAY[child.attname, parent.attname]) FROM unnest(conkey, confkey) pair (child, parent) \
         JOIN pg_attribute child ON (child.attrelid, child.attnum) = (conrelid, pair.child) \
         JOIN pg_attribute parent ON (parent.attrelid, parent.attnum) = (confrelid, pair.parent)))::text \
-    FROM pg_constraint WHERE contype = 'f' AND conparentid = 0 \
+    FROM pg_constraint WHERE contype = 'f' AND NOT EXISTS (SELECT FROM pg_constraint parent WHERE parent.oid = pg_constraint.conparentid \
+        AND (parent.convalidated OR parent.conrelid = pg_constraint.conrelid)) \
     AND conrelid NOT IN (SELECT oid FROM pg_class WHERE relpersistence = 't')";
 const VIEWS_QUERY: &str =
     "SELECT oid::regclass::text FROM pg_class WHERE relkind = 'm' AND relispopulated ORDER BY pg_class.oid";
@@ -37,6 +39,8 @@ pub struct Table {
     pub columns: Vec<Column>,
     /// The table itself and all of its partitions.
     pub members: Vec<Member>,
+    /// The foreign tables among its partitions and inheritance children, at any depth.
+    pub foreign_descendants: Vec<String>,
 }
 
 impl Table {
@@ -56,6 +60,8 @@ pub struct Column {
     pub has_negative_scale: bool,
     pub has_nondeterministic_collation: bool,
     pub is_generated: bool,
+    /// It is a virtual column that is computed from `tableoid`.
+    pub reads_table_oid: bool,
     /// Whether its type is or contains a composite type with a dropped attribute.
     pub has_dropped_attribute: bool,
 }
@@ -66,6 +72,8 @@ pub struct Member {
     pub name: String,
     /// False for a partitioned table.
     pub has_rows: bool,
+    /// Its statistics include the rows of partitions or inheritance children.
+    pub has_children: bool,
     pub is_heap: bool,
     pub is_unlogged: bool,
     pub has_dropped_column: bool,

@@ -75,14 +75,17 @@ pub fn build_hash_expression(column: &Column, is_utf8: bool) -> Result<String, S
         TypeFamily::Bytes => format!("decode({}, 'hex')", call_hash(Format::Hex, &format!("encode({value}, 'hex')"))),
         // A value keeps its calendar year, in UTC.
         TypeFamily::Time => {
-            let time = format!("{value}::timestamp");
+            let conversion = if base_type_name == "timestamp with time zone" { " AT TIME ZONE 'UTC'" } else { "" };
+            let time = format!("({value}{conversion})::timestamp");
             let start = format!("date_trunc('year', {time})");
             let fields = format!(
                 "concat_ws(' ', (extract(epoch FROM {time} - {start}) * 1000000)::int8, \
                 extract(day FROM {start} + interval '1 year' - {start}), extract(year FROM {time}))"
             );
             let offset = format!("{}::int8 * interval '1 microsecond'", call_hash(Format::TimeOfYear, &fields));
-            format!("CASE WHEN isfinite({value}) THEN ({start} + {offset})::{base_type_name} ELSE {value} END")
+            format!(
+                "CASE WHEN isfinite({value}) THEN (({start} + {offset}){conversion})::{base_type_name} ELSE {value} END"
+            )
         }
     })
 }

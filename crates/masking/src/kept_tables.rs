@@ -77,8 +77,8 @@ async fn has_residue(pool: &SessionPool<'_>, database: &str, Member { oid, .. }:
 pub async fn remove_deleted_rows(pool: &SessionPool<'_>, plan: &TablePlan<'_>) -> Result<bool> {
     let clean_member = async |member: &Member| {
         let needs_rewrite = !member.is_heap || has_residue(pool, plan.database, member).await?;
-        let command = if needs_rewrite { "VACUUM FULL" } else { "REINDEX TABLE" };
-        pool.execute_statements(plan.database, &format!("{command} {}", member.name)).await.map(|()| needs_rewrite)
+        let command = if needs_rewrite { "VACUUM FULL ONLY" } else { "REINDEX TABLE" };
+        pool.run_maintenance(plan.database, command, &member.name).await.map(|()| needs_rewrite)
     };
     let members: Vec<_> = plan.iterate_kept_members().collect();
     let results = try_join_all(members.into_iter().map(&clean_member)).await;

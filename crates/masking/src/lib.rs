@@ -7,7 +7,7 @@
 //! 2. `residue` empties what is derived from rows, such as statistics and materialized views.
 //! 3. `rewrite` gives each affected table and its indexes new files.
 //! 4. `kept_tables` removes the deleted rows of the other tables.
-//! 5. `derived` checks foreign keys, advances sequences and fills the materialized views.
+//! 5. `derived` analyzes parents, checks foreign keys, advances sequences and fills the materialized views.
 //! 6. `residue` drops the files that no relation owns, and rewrites the catalogs.
 //!
 //! The job is not idempotent, because it would hash twice. After any failure, the controller discards the copy.
@@ -97,6 +97,7 @@ pub async fn run_masking(context: &JobContext, task: Option<MaskingTask>) -> Res
     let foreign_keys = plan::list_affected_foreign_keys(&databases, &tables)?;
     try_join_all(databases.iter().map(|database| residue::prepare_database(pool, database, &rules))).await?;
     try_join_all(databases.iter().map(|database| rewrite::check_statements(pool, database, &tables))).await?;
+    report.warnings.extend(rewrite::drop_foreign_descendants(pool, &tables).await?);
 
     begin_step("rewriting tables");
     tables.sort_by_key(|plan| std::cmp::Reverse((plan.is_rewritten(), plan.table.count_blocks())));
@@ -109,6 +110,8 @@ pub async fn run_masking(context: &JobContext, task: Option<MaskingTask>) -> Res
         report.rewritten_row_count += row_counts.try_next().await?.unwrap_or_default();
         context.report_progress(format!("finished {finished_count} of {} tables", tables.len()));
     }
+    let warnings = try_join_all(tables.iter().map(|plan| derived::analyze_parents(pool, plan))).await?;
+    report.warnings.extend(warnings.into_iter().flatten());
     report.masked_column_count = tables.iter().map(|plan| plan.iterate_masked_columns().count()).sum();
 
     let mut is_vacuumed = vec![false; tables.len()];

@@ -6,9 +6,7 @@ use branchline_types::{Error, Result};
 
 use crate::catalog::{Column, Database, ForeignKey, Member, Table};
 use crate::hash::build_hash_expression;
-use crate::rules::{LARGE_OBJECT_COLUMN, Rule, Rules, iterate_columns};
-
-const MAX_LISTED_COLUMN_COUNT: usize = 20;
+use crate::rules::{LARGE_OBJECT_COLUMN, MAX_LISTED_COLUMN_COUNT, Rule, Rules, iterate_columns};
 
 pub struct TablePlan<'a> {
     pub database: &'a str,
@@ -36,6 +34,19 @@ impl<'a> TablePlan<'a> {
 
     pub fn describe_table(&self) -> String {
         format!("table {}.{}", self.database, self.table.name)
+    }
+
+    /// Returns a query that PostgreSQL refuses unless each expression gives one value, which a staging table would not change.
+    ///
+    /// `WHERE` allows no set-returning, window or aggregate function. The subquery has neither `tableoid` nor the table's row type.
+    pub fn build_expression_check(&self) -> String {
+        let Table { name, alias, columns, .. } = self.table;
+        let columns = columns.iter().filter(|column| !column.reads_table_oid);
+        let names: String = columns.map(|column| format!("{}, ", column.quoted_name)).collect();
+        let conditions: String = self.values.iter().map(|value| format!(" AND ({value}) IS NULL")).collect();
+        format!(
+            "SELECT FROM (SELECT {names} ctid, xmin, xmax, cmin, cmax FROM {name}) AS {alias} WHERE true{conditions}"
+        )
     }
 
     /// Returns the statement that inserts the masked rows of `source`, a table with the same columns.

@@ -15,7 +15,6 @@ use crate::session::{Session, SessionPool, redact_error};
 
 /// Sessions copy a table in ranges of this many blocks.
 const RANGE_BLOCK_COUNT: u64 = 4096;
-const EXPRESSION_SETTINGS: &str = "SET search_path = pg_catalog, public, pg_temp";
 
 fn format_oids<'a>(members: impl IntoIterator<Item = &'a Member>) -> String {
     members.into_iter().map(|member| member.oid.to_string()).collect::<Vec<_>>().join(", ")
@@ -27,19 +26,38 @@ fn format_staging_name(member: &Member) -> String {
 
 /// Refuses an invalid expression before any table is rewritten. It reads no row, so PostgreSQL's message is safe to show.
 pub async fn check_statements(pool: &SessionPool<'_>, database: &Database, tables: &[TablePlan<'_>]) -> Result<()> {
-    let session = pool.open_session(Some(&database.name)).await?;
-    session.execute_statements(EXPRESSION_SETTINGS).await?;
     for plan in tables.iter().filter(|plan| plan.database == database.name && plan.is_rewritten()) {
-        let result = session.client.prepare_typed(&plan.build_insertion(&plan.table.name), &[Type::TEXT]).await;
+        let session = pool.open_session(Some(&database.name)).await?;
+        session.apply_owner_settings(&plan.table.name).await?;
         let convert_error = |error: tokio_postgres::Error| match error.as_db_error() {
             Some(cause) if ["0A", "22", "3F", "42"].contains(&&cause.code().code()[..2]) => {
                 Error::refused(cause.message())
             }
             _ => redact_error(error),
         };
-        result.map_err(convert_error).add_context(|| plan.describe_table())?;
+        for statement in [plan.build_insertion(&plan.table.name), plan.build_expression_check()] {
+            let result = session.client.prepare_typed(&statement, &[Type::TEXT]).await;
+            result.map_err(convert_error).add_context(|| plan.describe_table())?;
+        }
     }
     Ok(())
+}
+
+/// No rule can change a foreign table's rows, which a masked ancestor and its statistics would show. Returns the warnings.
+pub async fn drop_foreign_descendants(pool: &SessionPool<'_>, tables: &[TablePlan<'_>]) -> Result<Vec<String>> {
+    let mut warnings = Vec::new();
+    for plan in tables.iter().filter(|plan| plan.iterate_masked_columns().next().is_some()) {
+        let Some(first_name) = plan.table.foreign_descendants.first() else { continue };
+        let description = format!(
+            "the foreign partitions and children of {}, such as {first_name}, cannot be masked",
+            plan.describe_table()
+        );
+        let statement = format!("DROP FOREIGN TABLE IF EXISTS {}", plan.table.foreign_descendants.join(", "));
+        let result = pool.execute_statements(plan.database, &statement).await;
+        result.add_context(|| format!("{description}, and can be dropped only if no view or table depends on them"))?;
+        warnings.push(format!("{description}, so the template lacks them"));
+    }
+    Ok(warnings)
 }
 
 /// A table whose rows to rewrite, if it has any, are in staging tables.
@@ -60,7 +78,7 @@ pub async fn detach_table<'a>(pool: &SessionPool<'_>, plan: &'a TablePlan<'a>) -
 }
 
 impl DetachedTable<'_> {
-    /// Inserts the masked rows, and collects the table's statistics. Returns the number of inserted rows.
+    /// Inserts the masked rows, and collects the statistics of the members without children. Returns the number of inserted rows.
     pub async fn mask_rows(self, pool: &SessionPool<'_>, key: &Secret) -> Result<u64> {
         let Self { plan, restoration } = self;
         let masking = async {
@@ -68,7 +86,9 @@ impl DetachedTable<'_> {
                 Some(restoration) => rewrite_table(pool, plan, key, &restoration).await?,
                 None => 0,
             };
-            pool.execute_statements(plan.database, &format!("ANALYZE {}", plan.table.name)).await?;
+            for member in plan.table.members.iter().filter(|member| !member.has_children) {
+                pool.run_maintenance(plan.database, "ANALYZE ONLY", &member.name).await?;
+            }
             Ok::<_, Error>(row_count)
         };
         masking.await.add_context(|| plan.describe_table())
@@ -82,11 +102,19 @@ async fn rewrite_table(pool: &SessionPool<'_>, plan: &TablePlan<'_>, key: &Secre
         let insertion = &plan.build_insertion(&format_staging_name(member));
         try_join_all((0..block_count).step_by(RANGE_BLOCK_COUNT as usize).map(async |start| {
             let end = block_count.min(start + RANGE_BLOCK_COUNT);
-            let statement = format!("{insertion} WHERE ctid >= '({start},0)' AND ctid < '({end},0)'");
+            let condition = format!("WHERE ctid >= '({start},0)' AND ctid < '({end},0)'");
             let session = open_session().await?;
-            session.execute_statements(&format!("{EXPRESSION_SETTINGS}; SET enable_seqscan = off")).await?;
+            session.execute_statements("SET enable_seqscan = off").await?;
+            let count_query = format!("SELECT count(*)::text FROM {} {condition}", format_staging_name(member));
+            let expected_count: u64 = session.query_json(&count_query).await?[0];
+            session.apply_owner_settings(&plan.table.name).await?;
+            let statement = format!("{insertion} {condition}");
             let statement = session.client.prepare_typed(&statement, &[Type::TEXT]).await.map_err(redact_error)?;
-            session.client.execute(&statement, &[&key.expose_value()]).await.map_err(redact_error)
+            let row_count = session.client.execute(&statement, &[&key.expose_value()]).await.map_err(redact_error)?;
+            if row_count != expected_count {
+                return Err(Error::refused(format!("the rules turn {expected_count} rows into {row_count}")));
+            }
+            Ok(row_count)
         }))
         .await
     }))
@@ -104,10 +132,10 @@ async fn rewrite_table(pool: &SessionPool<'_>, plan: &TablePlan<'_>, key: &Secre
         WHERE owner.oid IN ({oids}) AND pg_class.oid = ANY (ARRAY[indrelid, indexrelid])"
     );
     session.execute_statements(&toast_renaming).await?;
-    let query = format!("SELECT 'REINDEX INDEX ' || indexrelid::regclass FROM pg_index WHERE indrelid IN ({oids})");
-    let index_builds = session.query_texts(&query).await?;
+    let query = format!("SELECT indexrelid::regclass::text FROM pg_index WHERE indrelid IN ({oids})");
+    let indexes = session.query_texts(&query).await?;
     drop(session);
-    try_join_all(index_builds.iter().map(|statement| pool.execute_statements(plan.database, statement))).await?;
+    try_join_all(indexes.iter().map(|index| pool.run_maintenance(plan.database, "REINDEX INDEX", index))).await?;
     Ok(row_counts.iter().flatten().sum())
 }
 
@@ -154,8 +182,10 @@ async fn exchange_files(session: &Session<'_>, plan: &TablePlan<'_>) -> Result<(
             "SELECT format('CREATE %s TABLE {staging} (%s) USING heap %s; ALTER TABLE {staging} OWNER TO %s', \
                 CASE relpersistence WHEN 'u' THEN 'UNLOGGED' END, \
                 (SELECT string_agg(concat_ws(' ', quote_ident(attname), CASE WHEN attisdropped THEN 'int4' \
-                    ELSE concat(format_type(atttypid, atttypmod), ' COLLATE ' || nullif(attcollation, 0)::regcollation) END), \
-                    ', ' ORDER BY attnum) FROM pg_attribute WHERE attrelid = {oid} AND attnum > 0), \
+                    ELSE concat(format_type(atttypid, atttypmod), ' COLLATE ' || nullif(attcollation, 0)::regcollation) END, \
+                    CASE attgenerated WHEN 'v' THEN 'GENERATED ALWAYS AS (' || pg_get_expr(adbin, adrelid) || ') VIRTUAL' END), \
+                    ', ' ORDER BY attnum) FROM pg_attribute LEFT JOIN pg_attrdef ON (adrelid, adnum) = (attrelid, attnum) \
+                    WHERE attrelid = {oid} AND attnum > 0), \
                 (SELECT 'TABLESPACE ' || quote_ident(spcname) FROM pg_tablespace WHERE oid = reltablespace), \
                 relowner::regrole) \
             FROM pg_class WHERE oid = {oid}"

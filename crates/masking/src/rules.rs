@@ -11,6 +11,8 @@ use crate::session::{SessionPool, redact_error};
 
 /// The template's record holds the file, and must stay far below etcd's limit on the size of a request.
 const MAX_FILE_BYTES: usize = 512 << 10;
+/// Limits an error's message, and the warnings in the template's record.
+pub const MAX_LISTED_COLUMN_COUNT: usize = 20;
 /// The table and the column whose rule applies to the contents of all large objects of a database.
 pub const LARGE_OBJECT_COLUMN: (&str, &str) = ("pg_catalog.pg_largeobject", "data");
 const FILE_HEADER: &str = "# Each column needs a rule: \"keep\", \"hash\", \"null\" or { expression = \"SQL\" }.\n\
@@ -89,6 +91,10 @@ impl Rules {
                 warnings
                     .extend(unused.map(|column| format!("{database}.{table}.{column} has a rule, but does not exist")));
             }
+        }
+        if warnings.len() > MAX_LISTED_COLUMN_COUNT {
+            let other_count = warnings.drain(MAX_LISTED_COLUMN_COUNT..).len();
+            warnings.push(format!("{other_count} more columns have a rule, but do not exist"));
         }
         warnings
     }

@@ -1,12 +1,12 @@
 //! A bounded number of SQL sessions, whose errors reveal no value of a row.
 
-use branchline_compute_shared::COPY_ROLE_SETTING;
-use branchline_jobs::JobContext;
+use branchline_jobs::{JobContext, is_transient_sqlstate, load_role_settings};
 use branchline_keyed_hash::UNSUPPORTED_VALUE_MESSAGE;
 use branchline_types::{Error, Result};
 use serde::de::DeserializeOwned;
 use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio_postgres::Client;
+use tokio_postgres::types::Type;
 
 /// The log settings repeat `SERVER_SETTINGS`, which `ALTER DATABASE` and `ALTER ROLE` override.
 const SETTINGS: &str = "SET search_path = pg_catalog, pg_temp; SET client_encoding = UTF8; SET timezone = UTC; \
@@ -30,13 +30,20 @@ impl<'a> SessionPool<'a> {
     pub async fn open_session(&self, database: Option<&str>) -> Result<Session<'_>> {
         let permit = self.permits.acquire().await.expect("the semaphore is never closed");
         let session = Session { client: self.context.open_session(database).await?, _permit: permit };
-        // Constraints and generated columns then call ordinary roles' functions as their owners.
-        session.execute_statements(&format!("{SETTINGS}; SET {COPY_ROLE_SETTING} = 0")).await?;
+        session.execute_statements(SETTINGS).await?;
         Ok(session)
     }
 
     pub async fn execute_statements(&self, database: &str, statements: &str) -> Result<()> {
         self.open_session(Some(database)).await?.execute_statements(statements).await
+    }
+
+    /// Runs a command such as `REINDEX INDEX` on `relation` alone. TimescaleDB would refuse it, or extend it to the chunks.
+    pub async fn run_maintenance(&self, database: &str, command: &str, relation: &str) -> Result<()> {
+        let session = self.open_session(Some(database)).await?;
+        session.apply_owner_settings(relation).await?;
+        session.execute_statements("SET timescaledb.restoring = on").await?;
+        session.execute_statements(&format!("{command} {relation}")).await
     }
 }
 
@@ -48,6 +55,20 @@ pub struct Session<'a> {
 impl Session<'_> {
     pub async fn execute_statements(&self, statements: &str) -> Result<()> {
         self.client.batch_execute(statements).await.map_err(redact_error)
+    }
+
+    /// Gives the session the settings under which the owner of `relation` evaluates expressions, such as its time zone.
+    /// A rule's unqualified names mean those of `public`, whatever the owner's `search_path`.
+    pub async fn apply_owner_settings(&self, relation: &str) -> Result<()> {
+        let application = async {
+            let query = "SELECT relowner FROM pg_catalog.pg_class WHERE oid = $1::regclass";
+            let owner = self.client.query_typed_one(query, &[(&relation, Type::TEXT)]).await?.get(0);
+            let (names, values): (Vec<_>, Vec<_>) = load_role_settings(&self.client, owner).await?.into_iter().unzip();
+            let statement = "SELECT set_config(name, CASE name WHEN 'search_path' THEN 'pg_catalog, public, ' ELSE '' END || value, \
+                false) FROM unnest($1, $2) settings (name, value)";
+            self.client.query_typed(statement, &[(&names, Type::TEXT_ARRAY), (&values, Type::TEXT_ARRAY)]).await
+        };
+        application.await.map(drop).map_err(redact_error)
     }
 
     /// Each row of `query` is one JSON text.
@@ -90,10 +111,10 @@ pub fn redact_error(error: tokio_postgres::Error) -> Error {
     let names = [("constraint", error.constraint()), ("column", error.column()), ("routine", error.routine())];
     let names: String = names.iter().filter_map(|(kind, name)| Some(format!(", {kind} {}", (*name)?))).collect();
     let message = format!("{problem} (SQLSTATE {code}{names})");
-    match (code, &code[..2]) {
-        // A branch without outbound access reports this for a foreign table.
-        ("08001", _) => Error::refused(message),
-        (_, "08" | "40" | "53" | "57" | "58" | "BL") => Error::unavailable(message),
+    match code {
+        // A foreign table reports these on a branch without outbound access, and for a file that the host lacks.
+        "08001" | "58P01" => Error::refused(message),
+        _ if is_transient_sqlstate(code) => Error::unavailable(message),
         _ => Error::refused(message),
     }
 }

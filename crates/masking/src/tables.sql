@@ -1,5 +1,8 @@
 -- Every user table that is not a partition, with its columns and the tables of its partition tree.
-WITH RECURSIVE base_types (oid, base_oid, base_modifier) AS (
+WITH RECURSIVE foreign_descendants (oid, ancestor_oid) AS (
+    SELECT inhrelid, inhparent FROM pg_inherits JOIN pg_foreign_table ON ftrelid = inhrelid
+    UNION SELECT oid, inhparent FROM foreign_descendants JOIN pg_inherits ON inhrelid = ancestor_oid
+), base_types (oid, base_oid, base_modifier) AS (
     SELECT oid, oid, -1 FROM pg_type WHERE typtype <> 'd'
     UNION ALL
     SELECT domain.oid, base_oid, greatest(typtypmod, base_modifier) FROM pg_type domain JOIN base_types ON typbasetype = base_types.oid
@@ -16,6 +19,7 @@ WITH RECURSIVE base_types (oid, base_oid, base_modifier) AS (
         'oid', oid::int8,
         'name', oid::regclass::text,
         'has_rows', relkind = 'r',
+        'has_children', relkind = 'p' OR oid IN (SELECT inhparent FROM pg_inherits),
         'is_heap', relam IN (SELECT oid FROM pg_am WHERE amhandler = 'heap_tableam_handler'::regproc),
         'is_unlogged', relpersistence = 'u',
         'has_dropped_column', EXISTS (SELECT FROM pg_attribute WHERE attrelid = pg_class.oid AND attisdropped),
@@ -33,6 +37,8 @@ WITH RECURSIVE base_types (oid, base_oid, base_modifier) AS (
         'has_negative_scale', base_oid = 'numeric'::regtype AND format_type(base_oid, greatest(atttypmod, base_modifier)) LIKE '%,-%',
         'has_nondeterministic_collation', attcollation IN (SELECT oid FROM pg_collation WHERE NOT collisdeterministic),
         'is_generated', attgenerated <> '',
+        'reads_table_oid', attgenerated = 'v' AND EXISTS (
+            SELECT FROM pg_attrdef WHERE (adrelid, adnum) = (attrelid, attnum) AND adbin::text LIKE '%:varattno -6 %'),
         'has_dropped_attribute', atttypid IN (TABLE types_with_dropped_attribute)
     ) ORDER BY attnum) AS columns
     FROM members JOIN pg_attribute ON attrelid = root_oid AND attnum > 0 AND NOT attisdropped
@@ -43,7 +49,8 @@ SELECT json_build_object(
     'name', format('%I.%I', nspname, relname),
     'alias', quote_ident(relname),
     'columns', coalesce(columns, '[]'),
-    'members', members
+    'members', members,
+    'foreign_descendants', ARRAY(SELECT oid::regclass FROM foreign_descendants WHERE ancestor_oid = root_oid ORDER BY oid)
 )::text
 FROM members LEFT JOIN columns USING (root_oid)
 JOIN pg_class ON pg_class.oid = root_oid JOIN pg_namespace ON pg_namespace.oid = relnamespace
