@@ -10,21 +10,43 @@ SELECT pg_class.tableoid, attrelid, attnum::int, NULL::oid, attacl, NULL::text, 
     CASE WHEN attstorage <> typstorage THEN
         'STORAGE ' || CASE attstorage WHEN 'p' THEN 'PLAIN' WHEN 'e' THEN 'EXTERNAL' WHEN 'm' THEN 'MAIN' ELSE 'EXTENDED' END END,
     CASE attcompression WHEN 'p' THEN 'COMPRESSION pglz' WHEN 'l' THEN 'COMPRESSION lz4' END,
-    'STATISTICS ' || attstattarget::text, 'WITH ' || attoptions::text, 'OPTIONS ' || attfdwoptions::text)
+    CASE WHEN attislocal AND attinhcount > 0 THEN 'LOCAL' END, 'STATISTICS ' || attstattarget::text, 'WITH ' || attoptions::text, 'OPTIONS ' || attfdwoptions::text)
 FROM pg_attribute JOIN pg_class ON pg_class.oid = attrelid JOIN pg_type ON pg_type.oid = atttypid
 LEFT JOIN pg_attrdef ON (adrelid, adnum) = (attrelid, attnum)
 WHERE attnum > 0 AND NOT attisdropped AND relkind IN ('r', 'p', 'f', 'c', 'v', 'm');
 
-SELECT pg_class.tableoid, oid, 0, NULL::oid, NULL::aclitem[], NULL::text, concat_ws(' ', pg_get_indexdef(oid),
+SELECT pg_class.tableoid, oid, 0, NULL::oid, NULL::aclitem[], NULL::text, concat_ws(' ', pg_get_indexdef(oid), nullif(options, ''))
+FROM pg_index JOIN pg_class ON oid = indexrelid, LATERAL (SELECT concat_ws(' ',
     CASE WHEN NOT indisvalid THEN 'INVALID' END, CASE WHEN indisclustered THEN 'CLUSTER' END,
-    CASE WHEN indisreplident THEN 'REPLICA IDENTITY' END)
-FROM pg_index JOIN pg_class ON oid = indexrelid
-WHERE relpersistence <> 't' AND relnamespace <> 'pg_toast'::regnamespace AND (indisclustered OR indisreplident
+    CASE WHEN indisreplident THEN 'REPLICA IDENTITY' END,
+    (SELECT 'TABLESPACE ' || quote_ident(spcname) FROM pg_tablespace WHERE oid = reltablespace),
+    (SELECT string_agg(concat('COLUMN ', attnum, ' STATISTICS ', attstattarget), ' ' ORDER BY attnum) FROM pg_attribute
+        WHERE attrelid = indexrelid AND attstattarget IS NOT NULL))) AS index_options (options)
+WHERE relpersistence <> 't' AND relnamespace <> 'pg_toast'::regnamespace AND (options <> '' OR reloptions IS NOT NULL
+    OR (pg_class.tableoid, oid) IN (SELECT classoid, objoid FROM pg_description)
     OR oid NOT IN (SELECT conindid FROM pg_constraint WHERE contype IN ('p', 'u', 'x')))
 UNION ALL
 -- A column's definition includes a valid NOT NULL constraint.
-SELECT tableoid, oid, 0, NULL, NULL, NULL, pg_get_constraintdef(oid) FROM pg_constraint
-WHERE contype <> 't' AND NOT (contype = 'n' AND convalidated AND conrelid <> 0);
+SELECT tableoid, oid, 0, NULL, NULL, NULL, concat_ws(E'\n', pg_get_constraintdef(oid),
+    (SELECT string_agg(DISTINCT concat(CASE tgenabled WHEN 'D' THEN 'DISABLE' WHEN 'R' THEN 'ENABLE REPLICA' ELSE 'ENABLE ALWAYS' END,
+        ' TRIGGER ON ', tgrelid::regclass, ' EXECUTE ', tgfoid::regproc) COLLATE "C", E'\n')
+    FROM pg_trigger WHERE tgconstraint = pg_constraint.oid AND tgenabled <> 'O'))
+FROM pg_constraint WHERE contype <> 't' AND (contype <> 'n' OR NOT convalidated OR conrelid = 0 OR connoinherit
+    OR (tableoid, oid) IN (SELECT classoid, objoid FROM pg_description));
+
+-- Built-in objects, members of extensions and tables' row types have no definition here, but users can change their privileges.
+SELECT catalog, id, column_number, owner, privileges, acl_kind, 'CHANGED PRIVILEGES' FROM (
+    SELECT tableoid, oid, 0, pronamespace, proowner, proacl, 'f' FROM pg_proc
+    UNION ALL SELECT tableoid, oid, 0, relnamespace, relowner, relacl, CASE relkind WHEN 'S' THEN 's' ELSE 'r' END FROM pg_class
+    UNION ALL SELECT pg_class.tableoid, oid, attnum, relnamespace, relowner, attacl, 'c' FROM pg_attribute JOIN pg_class ON oid = attrelid
+    UNION ALL SELECT tableoid, oid, 0, typnamespace, typowner, typacl, 'T' FROM pg_type
+) AS objects (catalog, id, column_number, schema, owner, privileges, acl_kind)
+LEFT JOIN pg_init_privs ON (classoid, objoid, objsubid) = (catalog, id, column_number),
+    coalesce(initprivs, acldefault(acl_kind::"char", owner)) AS initial
+WHERE privileges IS NOT NULL AND NOT (privileges @> initial AND initial @> privileges)
+    AND schema IS DISTINCT FROM to_regnamespace('information_schema') AND (id < 16384
+        OR (catalog, id) IN (SELECT classid, objid FROM pg_depend WHERE refclassid = 'pg_extension'::regclass AND deptype = 'e')
+        OR acl_kind = 'T' AND id IN (SELECT reltype FROM pg_class WHERE relkind <> 'c'));
 
 SELECT tableoid, oid, 0, relowner, relacl, CASE relkind WHEN 'S' THEN 's' ELSE 'r' END, concat_ws(E'\n',
     CASE WHEN relkind IN ('v', 'm') THEN pg_get_viewdef(oid)
@@ -42,7 +64,8 @@ SELECT tableoid, oid, 0, relowner, relacl, CASE relkind WHEN 'S' THEN 's' ELSE '
     CASE WHEN relpersistence = 'u' THEN 'UNLOGGED' END,
     CASE WHEN relam NOT IN (0, 2) THEN (SELECT 'USING ' || quote_ident(amname) FROM pg_am WHERE oid = relam) END,
     CASE WHEN reltablespace <> 0 THEN (SELECT 'TABLESPACE ' || quote_ident(spcname) FROM pg_tablespace WHERE oid = reltablespace) END,
-    (SELECT 'WITH ' || string_agg(item, ', ' ORDER BY item) FROM unnest(reloptions) AS item),
+    (SELECT 'WITH ' || string_agg(item, ', ' ORDER BY item) FROM unnest(reloptions
+        || ARRAY(SELECT 'toast.' || unnest(toast.reloptions) FROM pg_class toast WHERE toast.oid = pg_class.reltoastrelid)) AS item),
     CASE WHEN relrowsecurity THEN 'ENABLE ROW LEVEL SECURITY' END, CASE WHEN relforcerowsecurity THEN 'FORCE ROW LEVEL SECURITY' END,
     CASE WHEN relkind IN ('r', 'p') THEN 'REPLICA IDENTITY ' || CASE relreplident WHEN 'f' THEN 'FULL' WHEN 'n' THEN 'NOTHING' END END)
 FROM pg_class WHERE relkind IN ('r', 'p', 'f', 'v', 'm', 'S') AND relpersistence <> 't';

@@ -1,5 +1,5 @@
 -- Adds the name, owner, privileges and comment to each object of a source query. It omits the members of extensions,
--- temporary objects, and the grants that the agent makes to branch_owner.
+-- temporary objects, and the grants that the agent makes to branch_owner. The last element has the object's attributes.
 SELECT coalesce(json_agg(ARRAY[identified.identity, identified.type, concat_ws(E'\n',
     nullif(definition, ''),
     'OWNER TO ' || owner::regrole::text,
@@ -17,14 +17,19 @@ SELECT coalesce(json_agg(ARRAY[identified.identity, identified.type, concat_ws(E
             FROM (SELECT grantee, privilege_type FROM aclexplode(acldefault(acl_kind::"char", owner))
                 EXCEPT SELECT grantee, privilege_type FROM aclexplode(nullif(privileges, '{}'))) AS removed
             GROUP BY grantee) AS lines (line)) END,
-    'COMMENT ' || quote_literal(description))]), '[]')
+    'COMMENT ' || quote_literal(description)), coalesce((
+{attributes}
+    ), '')]), '[]')
 FROM (
 {objects}
 ) AS objects (catalog, id, column_number, owner, privileges, acl_kind, definition)
 LEFT JOIN (SELECT classoid, objoid, objsubid, description FROM pg_description
-    UNION ALL SELECT classoid, objoid, 0, description FROM pg_shdescription WHERE classoid = 'pg_database'::regclass) AS comments
+    UNION ALL SELECT classoid, objoid, 0, description FROM pg_shdescription
+    -- The agent keeps its own state in the comments of built-in roles.
+    WHERE objoid >= 16384 OR classoid = 'pg_database'::regclass) AS comments
     ON (classoid, objoid, objsubid) = (catalog, id, column_number)
 CROSS JOIN pg_identify_object(catalog, id, column_number) AS identified
-WHERE (id >= 16384 OR catalog IN ('pg_namespace'::regclass, 'pg_database'::regclass, 'pg_extension'::regclass))
-    AND (catalog, id) NOT IN (SELECT classid, objid FROM pg_depend WHERE refclassid = 'pg_extension'::regclass AND deptype = 'e')
+WHERE (definition = 'CHANGED PRIVILEGES'
+    OR (id >= 16384 OR catalog = ANY ('{pg_namespace, pg_database, pg_extension, pg_authid}'::regclass[]::oid[]))
+        AND (catalog, id) NOT IN (SELECT classid, objid FROM pg_depend WHERE refclassid = 'pg_extension'::regclass AND deptype = 'e'))
     AND NOT coalesce(identified.schema COLLATE "C" ^@ ANY ('{pg_temp_,pg_toast}'), false)

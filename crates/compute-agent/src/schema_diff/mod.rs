@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use branchline_jobs::roll_back_prepared_transactions;
 use branchline_rpc::calls::schema_diff::ObjectDifference;
 use branchline_types::{CatalogText, Error, Result};
 use futures::{StreamExt, TryStreamExt, stream};
@@ -10,6 +11,7 @@ use crate::admin::{AdminSessions, convert_sql_error, query_json};
 use crate::blocking::run_blocking;
 
 const DESCRIBE_OBJECTS_SQL: &str = include_str!("describe_objects.sql");
+const DESCRIBE_ATTRIBUTES_SQL: &str = include_str!("describe_attributes.sql");
 const DATABASE_OBJECTS_SQL: &str = include_str!("database_objects.sql");
 const SHARED_OBJECTS_SQL: &str = include_str!("shared_objects.sql");
 /// A connection limit of -2 marks an interrupted `DROP DATABASE`.
@@ -18,9 +20,31 @@ const LIST_DATABASES_SQL: &str =
 /// A database's own values would change how constants are printed.
 const SESSION_SETTINGS_SQL: &str = "SET intervalstyle = postgres; SET extra_float_digits = 1; SET work_mem = '64MB'";
 const MAX_CONCURRENT_QUERIES: usize = 4;
+/// The catalogs whose whole rows are compared, so that an attribute which no definition prints is still a difference.
+const COMPARED_CATALOGS: &str = "pg_cast pg_class pg_collation pg_constraint pg_database pg_event_trigger pg_foreign_data_wrapper \
+    pg_foreign_server pg_opclass pg_operator pg_policy pg_proc pg_publication pg_statistic_ext pg_ts_config pg_ts_dict pg_type";
+/// Each catalog with another that has more attributes of its objects, and with the column by which that refers to them.
+const DETAIL_CATALOGS: [(&str, &str, &str); 3] = [
+    ("pg_class", "pg_index", "indexrelid"),
+    ("pg_proc", "pg_aggregate", "aggfnoid"),
+    ("pg_type", "pg_range", "rngtypid"),
+];
 
-/// The name, the kind and the definition of each object.
-type Objects = Vec<(CatalogText, String, CatalogText)>;
+/// The name, the kind, the definition and the attributes of each object.
+type Objects = Vec<(CatalogText, String, CatalogText, CatalogText)>;
+
+fn build_query(source_query: &str) -> String {
+    let select_row =
+        |catalog, key| format!("coalesce((SELECT to_jsonb(r) FROM {catalog} r WHERE r.{key} = id), '{{}}')");
+    let build_case = |catalog| {
+        let details = DETAIL_CATALOGS.iter().filter(|(owner, ..)| *owner == catalog);
+        let details: String = details.map(|(_, detail, key)| format!(" || {}", select_row(*detail, *key))).collect();
+        format!("WHEN '{catalog}'::regclass THEN {}{details} ", select_row(catalog, "oid"))
+    };
+    let rows: String = COMPARED_CATALOGS.split_whitespace().map(build_case).collect();
+    let attributes = DESCRIBE_ATTRIBUTES_SQL.replace("{rows}", &rows);
+    DESCRIBE_OBJECTS_SQL.replace("{attributes}", &attributes).replace("{objects}", source_query)
+}
 
 async fn read_objects(admin: &AdminSessions, database: Option<&CatalogText>, source_query: &str) -> Result<Objects> {
     admin.defer_idle_stop();
@@ -29,20 +53,39 @@ async fn read_objects(admin: &AdminSessions, database: Option<&CatalogText>, sou
         None => Some(admin.open_unfenced_session().await?),
     };
     let Some(session) = session else { return Ok(Vec::new()) };
+    // Nobody resolves those of a fork, and printing a definition waits for their locks.
+    roll_back_prepared_transactions(&session).await.map_err(convert_sql_error)?;
     session.batch_execute(SESSION_SETTINGS_SQL).await.map_err(convert_sql_error)?;
-    query_json(&session, &DESCRIBE_OBJECTS_SQL.replace("{objects}", source_query)).await
+    query_json(&session, &build_query(source_query)).await
+}
+
+/// An object's definition and attributes on each side.
+type Versions = [Option<(CatalogText, CatalogText)>; 2];
+
+/// Adds the attributes that differ, if the definitions do not show the difference.
+fn format_versions(versions: &Versions) -> [Option<String>; 2] {
+    [0, 1].map(|index| {
+        let (definition, attributes) = versions[index].as_ref()?;
+        let mut text = definition.to_string();
+        if let Some((_, other_attributes)) = versions[1 - index].as_ref().filter(|(other, _)| other == definition) {
+            let (attributes, other_attributes) = (attributes.to_string(), other_attributes.to_string());
+            let changes = attributes.lines().filter(|line| other_attributes.lines().all(|other| other != *line));
+            text.extend(changes.flat_map(|line| ["\n", line]));
+        }
+        Some(text)
+    })
 }
 
 fn list_differences(database: Option<String>, sides: [Objects; 2]) -> Vec<ObjectDifference> {
-    let mut definitions = BTreeMap::<_, [Option<CatalogText>; 2]>::new();
+    let mut definitions = BTreeMap::<_, Versions>::new();
     for (index, objects) in sides.into_iter().enumerate() {
-        for (name, kind, definition) in objects {
-            definitions.entry((name, kind)).or_default()[index] = Some(definition);
+        for (name, kind, definition, attributes) in objects {
+            definitions.entry((name, kind)).or_default()[index] = Some((definition, attributes));
         }
     }
     definitions.retain(|_, [before, after]| before != after);
-    let build_difference = |((name, kind), texts): ((CatalogText, String), [Option<CatalogText>; 2])| {
-        let [before, after] = texts.map(|text| text.as_ref().map(ToString::to_string));
+    let build_difference = |((name, kind), versions): ((CatalogText, String), Versions)| {
+        let [before, after] = format_versions(&versions);
         ObjectDifference { database: database.clone(), kind, name: name.to_string(), before, after }
     };
     definitions.into_iter().map(build_difference).collect()
