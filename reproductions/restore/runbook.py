@@ -19,8 +19,8 @@ def read_commands(heading):
     return "".join(block.removeprefix("sh\n") for block in section.split("```") if block.startswith("sh\n"))
 
 
-def run_repair(shop, heading, xid):
-    """Run the section's commands. Return their output, and each reason in conflicts.jsonl by table and key."""
+def run_commands(shop, heading, xid):
+    """Run the section's commands. Return their output and their working directory."""
     shop.cluster.require_command("branch", "create", f"shop/before-{xid}", "--before-xid", xid)
     script = read_commands(heading)
     directory = shop.cluster.directory / f"repair-{xid}"
@@ -32,8 +32,14 @@ def run_repair(shop, heading, xid):
         ["sh", "-ec", script], cwd=directory, env=environment, capture_output=True, text=True, check=False
     )
     require_condition(result.returncode == 0, f"exit_code={result.returncode} stderr={result.stderr[-500:]}")
+    return result.stdout, directory
+
+
+def run_repair(shop, heading, xid):
+    """Return the output of the section's commands, and each reason in conflicts.jsonl by table and key."""
+    output, directory = run_commands(shop, heading, xid)
     rows = read_json_lines(directory / "conflicts.jsonl")
-    return result.stdout, {format_row_name(row): row["reason"] for row in rows}
+    return output, {format_row_name(row): row["reason"] for row in rows}
 
 
 def format_row_name(row):

@@ -174,6 +174,9 @@ async fn locate_transactions(
         end_lsn,
         wal_segment_bytes: database.wal_segment_bytes,
         listed_tables,
+        sequence_rewinds: (entries.iter().flat_map(|entry| &entry.changes))
+            .filter_map(|change| change.table.clone().zip(change.previous_value))
+            .collect(),
         lacks_unlogged_history: lacks_unlogged_history(controller, &logs, start_lsn..end_lsn).await?,
         logs,
     })

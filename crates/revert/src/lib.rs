@@ -31,5 +31,7 @@ mod wal_events;
 
 pub use diff::run_diff;
 pub use reversal::run_reversal;
-pub use table_restore::{RestoredTable, TableRestoreReport, TableRestoreTask, run_table_restore, run_table_reversal};
+pub use table_restore::{
+    LaterPoint, RestoredTable, TableRestoreReport, TableRestoreTask, run_table_restore, run_table_reversal,
+};
 pub use task::*;

@@ -19,6 +19,9 @@ pub struct TransactionSet {
     pub wal_segment_bytes: u32,
     /// The tables that `history` lists for them, as `SCHEMA.NAME` without quotes.
     pub listed_tables: Vec<String>,
+    /// Each sequence that they moved backwards with `setval`, as `history` lists it, with its previous position.
+    #[serde(default)]
+    pub sequence_rewinds: Vec<(String, i64)>,
     /// A release before 0.2.0 may have run one of them, and did not name the unlogged and foreign tables that it wrote.
     pub lacks_unlogged_history: bool,
 }

@@ -1,5 +1,7 @@
 //! The table of contents of a schema-only archive in `pg_dump`'s custom format, version 1.16.
 
+use std::collections::HashSet;
+
 use branchline_postgres_format::Oid;
 use branchline_types::{Error, Result};
 
@@ -51,12 +53,21 @@ pub struct Definition {
     drop_statement: String,
     tablespace: String,
     access_method: String,
-    owner: String,
+    pub owner: String,
 }
 
 impl Entry {
     pub fn has_kind(&self, kinds: &[&str]) -> bool {
         kinds.contains(&self.object.kind.as_str())
+    }
+
+    /// Tells whether it only describes the object on which it depends.
+    pub fn is_attribute(&self) -> bool {
+        self.has_kind(&["ACL", "COMMENT", "SECURITY LABEL"])
+    }
+
+    pub fn depends_on_any(&self, ids: &HashSet<i32>) -> bool {
+        self.dependencies.iter().any(|id| ids.contains(id))
     }
 
     /// Returns the statements that `pg_restore` would run.

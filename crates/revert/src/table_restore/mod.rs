@@ -5,14 +5,20 @@
 //! journal/table-restore.md has the alternatives.
 
 mod archive;
+mod comparison;
 mod copy;
+mod dependents;
+mod last_state;
+mod loading;
+mod parents;
 mod plan;
 mod publication;
 mod reversal;
+mod sequences;
 mod staging;
 mod truncation;
 
-use std::cell::{Cell, RefCell};
+use std::cell::RefCell;
 
 use branchline_compute_shared::COPY_ROLE_SETTING;
 use branchline_jobs::{JobContext, Snapshot};
@@ -23,8 +29,12 @@ use serde::{Deserialize, Serialize};
 use tokio_postgres::types::Type;
 use utoipa::ToSchema;
 
+use self::archive::Entry;
+use self::last_state::LastState;
+pub use self::last_state::LaterPoint;
+use self::loading::Worker;
 use self::plan::Plan;
-use self::publication::{Marker, create_tables, finish_dependents, publish_tables, run_transaction};
+use self::publication::{Marker, complete_tables, create_tables, finish_dependents, publish_tables, run_definitions};
 pub use self::reversal::run_table_reversal;
 use crate::session::{Session, SqlError, SqlResult};
 
@@ -40,6 +50,12 @@ pub struct TableRestoreTask {
     pub copy_name: Option<String>,
     pub database: Option<String>,
     pub job_count: Option<usize>,
+    /// What the first commit after the target drops, as `history` lists it.
+    #[serde(default)]
+    pub tables_dropped_at_target: Vec<String>,
+    /// In ascending order. It is empty if the history after the target is unknown.
+    #[serde(default)]
+    pub later_points: Vec<LaterPoint>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
@@ -106,11 +122,22 @@ pub async fn run_table_restore(context: &JobContext, task: TableRestoreTask) -> 
         }
         None => None,
     };
-    let plan = &Plan::build(context, definitions, session, &[root], copy_name.as_deref()).await?;
+    let mut plan = Plan::build(context, definitions, session, &[root], copy_name.as_deref()).await?;
+    let mut last_state = None;
+    if copy_name.is_none() && !task.tables_dropped_at_target.contains(&name.join(".")) {
+        last_state = LastState::find(context, database, root, &task.later_points).await?;
+    }
+    let mut later_changes = None;
+    if let Some(state) = last_state {
+        state.add_issued_values(&mut plan).await?;
+        context.report_progress("comparing the rows with those before the drop".into());
+        later_changes = state.compare_rows(&rows, database, &plan).await?;
+    }
     let job_count = task.job_count.unwrap_or(DEFAULT_JOB_COUNT);
-    Ok(Restorer { context, database, plan, rows: &rows, job_count }
-        .restore_tables(&format!("job {}", context.id))
-        .await?)
+    let restorer = Restorer { context, database, plan: &plan, rows: &rows, job_count };
+    let mut report = restorer.restore_tables(&format!("job {}", context.id)).await?;
+    report.warnings.extend(later_changes);
+    Ok(report)
 }
 
 struct Restorer<'a> {
@@ -150,14 +177,35 @@ impl Restorer<'_> {
             ))
             .into());
         }
-        let run_steps = async || {
-            create_tables(session, self.plan).await?;
-            for entry in self.plan.indexes.iter().chain(&self.plan.completion) {
-                session.execute_statements(&entry.build_statements()).await?;
+        let run_steps = async |timeout_millis| {
+            let warnings = create_tables(session, self.plan).await?;
+            for entry in &self.plan.indexes {
+                session.execute_statements(&self.plan.build_statements(entry)).await?;
             }
-            publish_tables(session, self.plan).await
+            complete_tables(session, self.plan).await?;
+            let mut marker = publish_tables(session, self.plan, timeout_millis).await?;
+            marker.warnings.extend(warnings);
+            Ok(marker)
         };
-        run_transaction(session, "ROLLBACK", run_steps).await
+        run_definitions(session, "ROLLBACK", run_steps).await
+    }
+
+    /// Returns the warnings about what the restored tables mean to other objects.
+    async fn list_side_effects(&self, session: &Session) -> SqlResult<Vec<String>> {
+        let copies = self.plan.tables.iter().filter(|table| table.final_name != table.original_name);
+        let names = Vec::from_iter(copies.map(|table| &table.final_name));
+        let query = "SELECT to_json(format('Publication %I includes the copy, so its subscribers stop at a write to it.', pubname))::text
+            FROM pg_publication_tables WHERE format('%I.%I', schemaname, tablename) = ANY ($1) GROUP BY pubname ORDER BY pubname";
+        let mut warnings = match names.is_empty() {
+            true => Vec::new(),
+            false => session.query_json(query, &[(&names, Type::TEXT_ARRAY)]).await?,
+        };
+        for table in self.plan.tables.iter().filter(|table| table.block_count > 0 && names.is_empty()) {
+            warnings.extend(table.object_columns.iter().map(|column| {
+                format!("{}.{column} holds OIDs. Update each value that named a restored object.", table.final_name)
+            }));
+        }
+        Ok(warnings)
     }
 
     /// A repeated `request` copies nothing.
@@ -174,9 +222,12 @@ impl Restorer<'_> {
         staging.drop_schemas().await?;
         let marker = result?;
         context.report_progress("validating foreign keys and refreshing materialized views".into());
-        let failures = finish_dependents(&session, plan, &marker).await;
-        let failures = failures.map_err(|error| Error::from(error).report_change("restored the tables"))?;
-        let mut warnings = marker.warnings;
+        let finish = async {
+            SqlResult::Ok((finish_dependents(&session, plan, &marker).await?, self.list_side_effects(&session).await?))
+        };
+        let (failures, side_effects) =
+            finish.await.map_err(|error| Error::from(error).report_change("restored the tables"))?;
+        let mut warnings = [marker.warnings, side_effects].concat();
         warnings.extend(plan.omitted_objects.iter().map(|object| format!("{object} is not part of a copy.")));
         let describe_change = |object| format!("The part of {object} that depends on the table was not restored.");
         warnings.extend(plan.altered_objects.iter().map(describe_change));
@@ -187,58 +238,51 @@ impl Restorer<'_> {
     }
 
     async fn build_tables(&self, session: &Session, request: &str) -> SqlResult<Marker> {
-        let Self { context, database, plan, .. } = *self;
+        let Self { context, plan, .. } = *self;
         self.rehearse_restore(session).await?;
-        run_transaction(session, "COMMIT", async || create_tables(session, plan).await).await?;
-        let open_pair = async |_| {
-            tokio::try_join!(Session::open_snapshot(self.rows, database), open_live_session(context, database))
-        };
-        let workers = try_join_all((0..self.job_count).map(open_pair)).await?;
-        let row_counts = self.copy_rows(&workers).await?;
-
-        context.report_progress(format!("building {} indexes", plan.indexes.len()));
-        let run_statements = async |(_, target): &(Session, Session), statements: String| loop {
-            // Statements that upgrade their lock on one table can deadlock with each other.
-            match target.execute_statements(&statements).await {
-                Err(SqlError::Contention) => {}
-                result => return result,
-            }
-        };
-        run_in_parallel(&workers, plan.indexes.iter().map(|entry| entry.build_statements()), run_statements).await?;
-        for entry in &plan.completion {
-            session.execute_statements(&entry.build_statements()).await?;
-        }
-        let analyses = plan.tables.iter().map(|table| format!("ANALYZE ONLY {}", table.staged_name));
-        run_in_parallel(&workers, analyses, run_statements).await?;
-
-        context.report_progress("waiting for the locks of related tables".into());
-        let publish = async || {
-            let (branchline_restore, row_counts) = (request.to_owned(), row_counts.clone());
-            let marker = Marker { branchline_restore, row_counts, ..publish_tables(session, plan).await? };
-            marker.save(session, &plan.tables[0].final_name).await
-        };
-        run_transaction(session, "COMMIT", publish).await
-    }
-
-    async fn copy_rows(&self, workers: &[(Session, Session)]) -> SqlResult<Vec<u64>> {
-        let tables = &self.plan.tables;
-        let row_counts = vec![Cell::new(0); tables.len()];
-        let remaining_blocks = Cell::new(tables.iter().map(|table| u64::from(table.block_count)).sum::<u64>());
-        let ranges = tables.iter().zip(&row_counts).flat_map(|(table, row_count)| {
-            copy::split_into_ranges(table, self.job_count).map(move |range| (range, row_count))
-        });
-        run_in_parallel(workers, ranges, async |(source, target), ((table, blocks), row_count)| {
-            self.context.report_progress(format!("copying rows, {} MB left", remaining_blocks.get() >> 7));
-            let copied_count = copy::copy_range(source, target, table, &table.staged_name, blocks.clone()).await?;
-            row_count.update(|count| count + copied_count);
-            remaining_blocks.update(|count| count - blocks.len() as u64);
-            Ok(())
-        })
-        .await?;
-        run_in_parallel(workers, tables.iter(), async |(source, target), table| {
+        let mut warnings = run_definitions(session, "COMMIT", async |_| create_tables(session, plan).await).await?;
+        let (workers, row_counts, check_warning) = self.load_rows(session).await?;
+        warnings.extend(check_warning);
+        run_in_parallel(&workers, plan.tables.iter(), async |(source, target), table| {
             copy::verify_generated_columns(source, target, table, &table.staged_name).await
         })
         .await?;
-        Ok(row_counts.iter().map(Cell::get).collect())
+
+        context.report_progress(format!("building {} indexes", plan.indexes.len()));
+        let build_index = async |(_, target): &Worker, entry: &Entry| {
+            let query = "SELECT oid::text FROM pg_roles WHERE rolname = $1";
+            for owner in target.query_json(query, &[(&entry.definition.owner, Type::TEXT)]).await? {
+                target.apply_owner_settings(owner).await?;
+            }
+            repeat_after_deadlock(target, &plan.build_statements(entry)).await?;
+            target.restore_settings().await
+        };
+        run_in_parallel(&workers, plan.indexes.iter(), build_index).await?;
+        complete_tables(session, plan).await?;
+        let local_tables = plan.tables.iter().filter(|table| !table.has_foreign_rows);
+        run_in_parallel(&workers, local_tables, async |(_, target), table| {
+            repeat_after_deadlock(target, &format!("ANALYZE ONLY {}", table.staged_name)).await
+        })
+        .await?;
+
+        context.report_progress("waiting for the locks of related tables".into());
+        let publish = async |timeout_millis| {
+            let (branchline_restore, row_counts) = (request.to_owned(), row_counts.clone());
+            let mut marker =
+                Marker { branchline_restore, row_counts, ..publish_tables(session, plan, timeout_millis).await? };
+            marker.warnings.extend(warnings.iter().cloned());
+            marker.save(session, &plan.tables[0].final_name).await
+        };
+        run_definitions(session, "COMMIT", publish).await
+    }
+}
+
+/// Statements that upgrade their lock on one table can deadlock with each other.
+async fn repeat_after_deadlock(session: &Session, statements: &str) -> SqlResult<()> {
+    loop {
+        match session.execute_statements(statements).await {
+            Err(SqlError::Contention) => {}
+            result => return result,
+        }
     }
 }

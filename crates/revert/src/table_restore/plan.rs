@@ -3,7 +3,7 @@
 //! It moves the tables to their staging schemas there, and drops them with `CASCADE`. The entries that this removes from the
 //! output of `pg_dump` are exactly what depends on them, so no list of object kinds is needed.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 
 use branchline_jobs::{JobContext, Snapshot};
 use branchline_postgres_format::Oid;
@@ -12,7 +12,9 @@ use serde::Deserialize;
 use tokio_postgres::types::Type;
 
 use super::archive::{Entry, parse_archive};
+use super::comparison::{ObjectCalls, TypeDefinitions};
 use super::quote_identifier;
+use super::sequences::load_sequences;
 use crate::session::{Session, SqlResult};
 
 /// Names are qualified and quoted.
@@ -26,8 +28,17 @@ pub struct Table {
     pub final_name: String,
     pub staging_schema: String,
     pub final_schema: String,
-    /// Its inheritance parents that are not restored with it.
-    pub other_parents: Vec<String>,
+    /// Its inheritance parents. In a `Plan`, those that are restored with it have their staged names.
+    pub parents: Vec<String>,
+    /// A parent is not restored with it.
+    pub has_other_parent: bool,
+    pub other_partition_parent: Option<String>,
+    pub partition_bounds: Option<String>,
+    /// `ANALYZE` could read a foreign table, whose remote name can depend on the local schema.
+    pub has_foreign_rows: bool,
+    pub subscriptions: Vec<Subscription>,
+    /// The columns whose values are OIDs of objects that a restore can create.
+    pub object_columns: Vec<String>,
     pub inherited_columns: Vec<String>,
     pub inherited_constraints: Vec<String>,
     /// Without generated columns, separated by commas.
@@ -39,9 +50,25 @@ pub struct Table {
     obstacle: Option<String>,
 }
 
+/// A table's row of `pg_subscription_rel`, which `pg_dump` omits.
+#[derive(Debug, Deserialize)]
+pub struct Subscription {
+    pub oid: Oid,
+    pub name: String,
+    pub is_ready: bool,
+    pub lsn: Option<String>,
+}
+
+pub struct StagedSequence {
+    pub oid: Oid,
+    pub name: String,
+    /// It must continue after these too.
+    pub issued_values: Vec<i64>,
+}
+
 pub struct Plan {
     pub tables: Vec<Table>,
-    /// They create the tables, and precede the rows.
+    /// They create the tables and the dropped functions that those call, and precede the rows.
     pub creation: Vec<Entry>,
     /// They follow the rows, in any order.
     pub indexes: Vec<Entry>,
@@ -51,6 +78,13 @@ pub struct Plan {
     pub publication: Vec<Entry>,
     /// Statements that set the positions of the tables' sequences.
     pub sequence_positions: Vec<String>,
+    pub sequences: Vec<StagedSequence>,
+    /// The name and the lock mode of each other table that the publication alters.
+    pub locks: Vec<(String, String)>,
+    pub types: TypeDefinitions,
+    /// Those of the objects that the drop removes.
+    pub calls: ObjectCalls,
+    search_path: String,
     /// The materialized views that had rows, in the order of their dependencies.
     pub populated_views: Vec<(Oid, String)>,
     /// Objects that survive the drop with another definition, for example without a column.
@@ -77,10 +111,24 @@ pub async fn load_tables(
         [(&roots as _, Type::OID_ARRAY), (&schema_prefix as _, Type::TEXT), (&copy_name as _, Type::TEXT_ARRAY)];
     let query = include_str!("tables.sql").replace("NEW_NAME", NEW_NAME);
     let tables: Vec<Table> = session.query_json(&query, &parameters).await?;
-    match tables.iter().find_map(|table| Some((&table.original_name, table.obstacle.as_ref()?))) {
+    let hypertable = find_hypertable(session, &Vec::from_iter(tables.iter().map(|table| table.oid))).await?;
+    let find_obstacle = |table: &Table| match hypertable == Some(table.oid) {
+        true => Some("an extension manages it; copy its rows from a restored branch".to_owned()),
+        false => table.obstacle.clone(),
+    };
+    match tables.iter().find_map(|table| Some((&table.original_name, find_obstacle(table)?))) {
         Some((name, obstacle)) => Err(Error::refused(format!("table {name} cannot be restored: {obstacle}")).into()),
         None => Ok(tables),
     }
+}
+
+pub async fn find_hypertable(session: &Session, oids: &[Oid]) -> SqlResult<Option<Oid>> {
+    if session.client.query_typed("SELECT FROM pg_extension WHERE extname = 'timescaledb'", &[]).await?.is_empty() {
+        return Ok(None);
+    }
+    let query = "SELECT oid::text FROM unnest($1) oid WHERE oid IN (
+        SELECT to_regclass(format('%I.%I', hypertable_schema, hypertable_name)) FROM timescaledb_information.hypertables)";
+    Ok(session.query_json(query, &[(&oids, Type::OID_ARRAY)]).await?.pop())
 }
 
 /// The name of the relation `c` in the result. In a copy of the root `$1[1]`, each name starts with the copy's, `$3[2]`.
@@ -96,10 +144,13 @@ async fn move_to_staging(
     schema_prefix: &str,
     copy_name: Option<&[String]>,
 ) -> SqlResult<()> {
-    for Table { original_name, other_parents, staging_schema, .. } in tables {
-        for parent in other_parents {
+    // `CREATE TABLE ... INHERITS` would put the parents' columns first.
+    for Table { original_name, parents, .. } in tables {
+        for parent in parents {
             session.execute_statements(&format!("ALTER TABLE {original_name} NO INHERIT {parent}")).await?;
         }
+    }
+    for Table { original_name, staging_schema, .. } in tables {
         let statements = format!(
             "CREATE SCHEMA IF NOT EXISTS {staging_schema}; ALTER TABLE {original_name} SET SCHEMA {staging_schema}"
         );
@@ -126,7 +177,20 @@ impl Plan {
         context.report_progress("reading the definitions".into());
         let schema_prefix = super::staging::generate_schema_prefix();
         let tables = load_tables(&session, roots, &schema_prefix, copy_name).await?;
+        let oids = Vec::from_iter(tables.iter().map(|table| table.oid).filter(|_| copy_name.is_none()));
+        let locks = session.query_json(include_str!("locks.sql"), &[(&oids, Type::OID_ARRAY)]).await?;
         move_to_staging(&session, &tables, roots, &schema_prefix, copy_name).await?;
+        let staged_names = Vec::from_iter(tables.iter().map(|table| &table.staged_name));
+        let types = TypeDefinitions::load(&session, &staged_names, false).await?;
+        let mut calls = ObjectCalls::load(&session).await?;
+        let mut sequences = Vec::new();
+        for sequence in load_sequences(&session, &tables).await? {
+            if sequence.name.starts_with(&schema_prefix) {
+                let issued_values =
+                    if sequence.is_unlogged { sequence.load_column_bounds(&session).await? } else { Vec::new() };
+                sequences.push(StagedSequence { oid: sequence.oid, name: sequence.name, issued_values });
+            }
+        }
         let entries = dump_schema(context, &snapshot, &session).await?;
         let query = "SELECT to_json(format('SELECT setval(%L, %L, %L)', c.oid::regclass, last_value, is_called))::text
             FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace, pg_get_sequence_data(c.oid)
@@ -140,10 +204,17 @@ impl Plan {
         let populated_views = session.query_json(query, &[(&views, Type::OID_ARRAY)]).await?;
         let schemas = HashSet::<_>::from_iter(tables.iter().map(|table| table.staging_schema.as_str()));
         session.execute_statements(&format!("DROP SCHEMA {} CASCADE", Vec::from_iter(schemas).join(", "))).await?;
+        calls.retain_dropped_objects(&session).await?;
+        let search_path = calls.list_operator_schemas().into_iter().flat_map(|schema| [schema, ", "]).collect();
         let mut plan = Self {
             remaining_entries: dump_schema(context, &snapshot, &session).await?,
             tables,
             sequence_positions,
+            sequences,
+            locks,
+            types,
+            calls,
+            search_path,
             populated_views,
             schema_prefix,
             creation: Vec::new(),
@@ -154,7 +225,48 @@ impl Plan {
             omitted_objects: Vec::new(),
         };
         plan.assign_steps(entries, copy_name.is_some());
+        plan.assign_parents(copy_name.is_some());
         Ok(plan)
+    }
+
+    /// Lets `statements` find the operators whose schemas their text cannot name.
+    pub fn add_search_path(&self, statements: &str) -> String {
+        let schemas = &self.search_path;
+        format!("SET search_path = pg_catalog, {schemas}pg_temp; {statements}\n; SET search_path = pg_catalog, pg_temp")
+    }
+
+    pub fn build_statements(&self, entry: &Entry) -> String {
+        self.add_search_path(&entry.build_statements())
+    }
+
+    /// A copy has no parent but those that are copied with it.
+    fn assign_parents(&mut self, is_copy: bool) {
+        let staged_names = HashMap::<_, _>::from_iter(
+            self.tables.iter().map(|table| (table.original_name.clone(), table.staged_name.clone())),
+        );
+        for table in &mut self.tables {
+            let rename_parent = |name: &String| staged_names.get(name).or(Some(name).filter(|_| !is_copy)).cloned();
+            table.parents = table.parents.iter().filter_map(rename_parent).collect();
+            if is_copy {
+                (table.has_other_parent, table.other_partition_parent) = (false, None);
+            }
+        }
+    }
+
+    /// Returns the IDs of the functions that the tables' defaults, constraints and indexes call, and of their attributes.
+    fn list_needed_functions(&self, entries: &[Entry]) -> HashSet<i32> {
+        let (mut called_ids, mut ids) = (HashSet::new(), HashSet::new());
+        for entry in entries.iter().rev() {
+            let is_needed = entry.has_kind(&["FUNCTION"]) && called_ids.contains(&entry.id);
+            ids.extend(is_needed.then_some(entry.id));
+            let precedes_publication =
+                entry.is_pre_data || entry.has_kind(&["INDEX", "CONSTRAINT", "CHECK CONSTRAINT"]);
+            if is_needed || self.is_staged(entry) && precedes_publication {
+                called_ids.extend(entry.dependencies.iter().copied());
+            }
+        }
+        let attributes = entries.iter().filter(|entry| entry.is_attribute() && entry.depends_on_any(&ids));
+        &ids | &attributes.map(|entry| entry.id).collect()
     }
 
     fn is_staged(&self, entry: &Entry) -> bool {
@@ -189,6 +301,7 @@ impl Plan {
         let foreign_keys = HashSet::<_>::from_iter(
             entries.iter().filter(|entry| entry.has_kind(&["FK CONSTRAINT"])).map(|entry| entry.id),
         );
+        let needed_functions = self.list_needed_functions(&entries);
         for entry in entries {
             if unchanged.contains(&(&entry.object, &entry.definition))
                 || entry.has_kind(&["SCHEMA"])
@@ -202,6 +315,8 @@ impl Plan {
             let needs_foreign_key = entry.dependencies.iter().chain([&entry.id]).any(|id| foreign_keys.contains(id));
             if remaining_objects.contains(&entry.object) {
                 self.altered_objects.push(self.describe_entry(&entry));
+            } else if needed_functions.contains(&entry.id) {
+                self.creation.push(entry);
             } else if is_copy && (is_external || needs_foreign_key) {
                 let description = (!entry.has_kind(&["ACL", "COMMENT"])).then(|| self.describe_entry(&entry));
                 self.omitted_objects.extend(description);
@@ -216,9 +331,6 @@ impl Plan {
             } else {
                 self.publication.push(entry);
             }
-        }
-        if is_copy {
-            self.tables.iter_mut().for_each(|table| table.other_parents.clear());
         }
     }
 }

@@ -3,36 +3,25 @@
 use std::collections::HashSet;
 use std::time::Duration;
 
+use branchline_postgres_format::Oid;
 use branchline_types::Error;
 use serde::{Deserialize, Serialize};
 use tokio_postgres::error::SqlState;
 use tokio_postgres::types::Type;
 
-use super::archive::Entry;
-use super::plan::{Plan, Table};
+use super::dependents::{create_dependents, describe_refusal};
+use super::parents::{BOUNDS_CONSTRAINT, prepare_attachment, restore_inheritance};
+use super::plan::{Plan, Subscription, Table};
+use super::sequences::advance_sequence;
 use crate::session::{Session, SqlError, SqlResult};
 
 /// Other writers queue behind a lock request for this long. It is below their default `deadlock_timeout`.
-const MAX_LOCK_TIMEOUT: Duration = Duration::from_millis(400);
-/// Something that an optional object needs is absent, or the object exists again.
-const OMISSION_CODES: [SqlState; 8] = [
-    SqlState::DUPLICATE_FUNCTION,
-    SqlState::DUPLICATE_OBJECT,
-    SqlState::DUPLICATE_TABLE,
-    SqlState::INVALID_SCHEMA_NAME,
-    SqlState::UNDEFINED_COLUMN,
-    SqlState::UNDEFINED_FUNCTION,
-    SqlState::UNDEFINED_OBJECT,
-    SqlState::UNDEFINED_TABLE,
-];
+const MAX_LOCK_TIMEOUT_MILLIS: u32 = 400;
 /// The superuser's default privileges would add grants to the new objects. No other transaction sees these changes.
 const HIDE_DEFAULT_PRIVILEGES: &str =
     "UPDATE pg_default_acl SET defaclrole = 0 WHERE defaclrole = quote_ident(user)::regrole";
 const RESTORE_DEFAULT_PRIVILEGES: &str =
     "UPDATE pg_default_acl SET defaclrole = quote_ident(user)::regrole WHERE defaclrole = 0";
-/// An open subtransaction holds the lock on its XID, and a released one does not.
-const LIST_NEW_FOREIGN_KEYS: &str = "SELECT oid::text FROM pg_constraint WHERE contype = 'f' AND conparentid = 0
-    AND xmin IN (SELECT transactionid FROM pg_locks WHERE pid = pg_backend_pid())";
 
 /// The result of a restore. It commits with the rows, as the comment of the first table's row type, which `pg_dump` omits.
 #[derive(Debug, Default, Serialize, Deserialize)]
@@ -43,6 +32,9 @@ pub struct Marker {
     /// In the order of the plan's tables.
     pub row_counts: Vec<u64>,
     pub warnings: Vec<String>,
+    /// The statements of the tables' own triggers and rules that failed.
+    #[serde(default)]
+    pub failures: Vec<String>,
     /// The foreign keys that were added as `NOT VALID`.
     pub foreign_keys: Vec<u32>,
     /// The materialized views that were created without their rows, by their original OIDs.
@@ -68,19 +60,19 @@ impl Marker {
 }
 
 /// Runs `steps` in a transaction that ends with `ending`, and repeats it until it gets its locks in time.
+/// `steps` gets the lock timeout in milliseconds.
 pub async fn run_transaction<T>(
     session: &Session,
     ending: &str,
-    steps: impl AsyncFn() -> SqlResult<T>,
+    steps: impl AsyncFn(u32) -> SqlResult<T>,
 ) -> SqlResult<T> {
-    let mut timeout = MAX_LOCK_TIMEOUT / 8;
+    let mut timeout_millis = MAX_LOCK_TIMEOUT_MILLIS / 8;
     loop {
-        // Autovacuum gives way only after `deadlock_timeout`.
-        let settings = format!("SET LOCAL lock_timeout = {}; SET LOCAL deadlock_timeout = 10", timeout.as_millis());
         let attempt = async {
-            session.execute_statements(&format!("BEGIN; {settings}; {HIDE_DEFAULT_PRIVILEGES}")).await?;
-            let value = steps().await?;
-            session.execute_statements(&format!("{RESTORE_DEFAULT_PRIVILEGES}; {ending}")).await.map(|()| value)
+            session.execute_statements("BEGIN").await?;
+            session.lock_tables(&[], timeout_millis).await?;
+            let value = steps(timeout_millis).await?;
+            session.execute_statements(ending).await.map(|()| value)
         };
         let error = match attempt.await {
             Ok(value) => return Ok(value),
@@ -90,9 +82,22 @@ pub async fn run_transaction<T>(
         if !matches!(error, SqlError::Contention) {
             return Err(error);
         }
-        tokio::time::sleep(timeout).await;
-        timeout = MAX_LOCK_TIMEOUT.min(2 * timeout);
+        tokio::time::sleep(Duration::from_millis(timeout_millis.into())).await;
+        timeout_millis = MAX_LOCK_TIMEOUT_MILLIS.min(2 * timeout_millis);
     }
+}
+
+/// [`run_transaction`] for steps that create objects.
+pub async fn run_definitions<T>(
+    session: &Session,
+    ending: &str,
+    steps: impl AsyncFn(u32) -> SqlResult<T>,
+) -> SqlResult<T> {
+    let run_steps = async |timeout_millis| {
+        session.execute_statements(HIDE_DEFAULT_PRIVILEGES).await?;
+        steps(timeout_millis).await
+    };
+    run_transaction(session, &format!("{RESTORE_DEFAULT_PRIVILEGES}; {ending}"), run_steps).await
 }
 
 /// Logical decoding omits a table with `relrewrite`. A subscriber would stop at a row of a schema that it lacks.
@@ -103,98 +108,106 @@ async fn set_rewrite_flag(session: &Session, plan: &Plan, is_set: bool) -> SqlRe
     Ok(session.client.query_typed(statement, &[(&names, Type::TEXT_ARRAY), (&is_set, Type::BOOL)]).await.map(drop)?)
 }
 
-pub async fn create_tables(session: &Session, plan: &Plan) -> SqlResult<()> {
+/// Returns a warning for each function of the tables that exists again.
+pub async fn create_tables(session: &Session, plan: &Plan) -> SqlResult<Vec<String>> {
     for schema in HashSet::<_>::from_iter(plan.tables.iter().map(|table| &table.staging_schema)) {
         // PostgreSQL checks foreign keys as the tables' owners. Other roles get their privileges only with the publication.
         session
             .execute_statements(&format!("CREATE SCHEMA {schema}; GRANT USAGE ON SCHEMA {schema} TO PUBLIC"))
             .await?;
     }
+    let (mut warnings, mut omitted_ids) = (Vec::new(), HashSet::new());
     for entry in &plan.creation {
-        session.execute_statements(&entry.build_statements()).await?;
+        if !plan.is_optional(entry) {
+            session.execute_statements(&plan.build_statements(entry)).await?;
+        } else if !(entry.is_attribute() && entry.depends_on_any(&omitted_ids)) {
+            let statements = format!("SAVEPOINT entry; {}; RELEASE entry", plan.build_statements(entry));
+            match session.client.batch_execute(&statements).await {
+                Err(error) if error.code() == Some(&SqlState::DUPLICATE_FUNCTION) => {
+                    session.execute_statements("ROLLBACK TO entry; RELEASE entry").await?;
+                    omitted_ids.insert(entry.id);
+                    warnings.push(format!("{} was not restored: it exists.", plan.describe_entry(entry)));
+                }
+                result => result?,
+            }
+        }
     }
-    set_rewrite_flag(session, plan, true).await
+    let names = Vec::from_iter(plan.tables.iter().map(|table| &table.staged_name));
+    if let Some(name) = plan.types.find_changed_type(session, &names).await? {
+        return Err(Error::refused(format!(
+            "type {} has another definition than at the target, so values would change; give it that definition again, \
+            or copy the rows from a restored branch",
+            plan.replace_staging_schemas(&name)
+        ))
+        .into());
+    }
+    set_rewrite_flag(session, plan, true).await.map(|()| warnings)
 }
 
-/// `ALTER TABLE ... INHERIT` leaves every column and constraint local, so the parent's `DROP COLUMN` would not remove it.
-async fn restore_inheritance(session: &Session, table: &Table) -> SqlResult<()> {
-    for parent in &table.other_parents {
-        session.execute_statements(&format!("ALTER TABLE {} INHERIT {parent}", table.staged_name)).await?;
+/// It follows the indexes.
+pub async fn complete_tables(session: &Session, plan: &Plan) -> SqlResult<()> {
+    for entry in &plan.completion {
+        session.execute_statements(&plan.build_statements(entry)).await?;
     }
-    for (statement, names) in [
-        (
-            "UPDATE pg_attribute SET attislocal = attinhcount = 0 WHERE attrelid = $1::regclass AND attname = ANY ($2)",
-            &table.inherited_columns,
-        ),
-        (
-            "UPDATE pg_constraint SET conislocal = coninhcount = 0 WHERE conrelid = $1::regclass AND conname = ANY ($2)",
-            &table.inherited_constraints,
-        ),
-    ] {
-        session.client.query_typed(statement, &[(&table.staged_name, Type::TEXT), (names, Type::TEXT_ARRAY)]).await?;
+    for table in plan.tables.iter().filter(|table| !table.has_other_parent) {
+        restore_inheritance(session, table).await?;
     }
     Ok(())
 }
 
-/// Returns why an optional object is omitted. Otherwise the savepoint `entry` stays open.
-async fn try_create_object(
-    session: &Session,
-    plan: &Plan,
-    entry: &Entry,
-    statements: &str,
-) -> SqlResult<Option<String>> {
-    let Err(error) = session.client.batch_execute(&format!("SAVEPOINT entry; {statements}")).await else {
-        return Ok(None);
-    };
-    // Without its privileges a function is public, and without its rule a view is `pg_dump`'s placeholder.
-    let completes_object = entry.has_kind(&["ACL"]) || entry.object.tag.ends_with(" _RETURN");
-    match error.as_db_error() {
-        Some(cause) if plan.is_optional(entry) && !completes_object && OMISSION_CODES.contains(cause.code()) => {
-            session.execute_statements("ROLLBACK TO entry; RELEASE entry").await?;
-            Ok(Some(plan.replace_staging_schemas(cause.message())))
+/// A subscription stops at a change of an absent table, but discards that of a table without this row. Returns the warnings.
+async fn restore_subscriptions(session: &Session, table: &Table) -> SqlResult<Vec<String>> {
+    let statement = "INSERT INTO pg_subscription_rel SELECT oid, $2::regclass, 'r', $3::pg_lsn FROM pg_subscription
+        WHERE oid = $1 RETURNING srsubid::text";
+    let (mut warnings, table_name) = (Vec::new(), &table.final_name);
+    for Subscription { oid, name, is_ready, lsn } in &table.subscriptions {
+        let parameters = [(oid as _, Type::OID), (&table.staged_name as _, Type::TEXT), (lsn as _, Type::TEXT)];
+        if !is_ready || session.query_json::<Oid>(statement, &parameters).await?.is_empty() {
+            warnings.push(format!(
+                "{table_name} gets no changes from subscription {name}, which was dropped or had not finished its first copy. \
+                To subscribe, truncate the table and run ALTER SUBSCRIPTION ... REFRESH PUBLICATION."
+            ));
         }
-        _ => Err(error.into()),
     }
+    Ok(warnings)
 }
 
-/// Adds the tables' remaining objects, and gives the tables their names. It scans no table to check a new foreign key.
-pub async fn publish_tables(session: &Session, plan: &Plan) -> SqlResult<Marker> {
-    let (mut marker, mut omitted_ids) = (Marker::default(), HashSet::new());
+/// Adds the tables' remaining objects, and gives the tables their names. It scans no table to check a foreign key.
+pub async fn publish_tables(session: &Session, plan: &Plan, timeout_millis: u32) -> SqlResult<Marker> {
+    let (names, modes): (Vec<_>, Vec<_>) = plan.locks.iter().cloned().unzip();
+    let query = "SELECT json_build_array(name, mode)::text FROM unnest($1, $2) locks (name, mode)
+        JOIN pg_class ON oid = to_regclass(name) WHERE relkind IN ('r', 'p')";
+    let locks: Vec<(String, String)> =
+        session.query_json(query, &[(&names, Type::TEXT_ARRAY), (&modes, Type::TEXT_ARRAY)]).await?;
+    session.lock_tables(&Vec::from_iter(locks.iter().map(|(name, mode)| (&**name, &**mode))), timeout_millis).await?;
+
     set_rewrite_flag(session, plan, false).await?;
     session.execute_statements(&plan.sequence_positions.join(";")).await?;
-    for entry in &plan.publication {
-        let mut statements = entry.build_statements();
-        let definition = statements.trim_end().trim_end_matches(';');
-        let needs_validation = entry.has_kind(&["FK CONSTRAINT"])
-            && !definition.ends_with(" NOT VALID")
-            && !definition.ends_with(" NOT ENFORCED");
-        if needs_validation {
-            statements = format!("{definition} NOT VALID");
+    for sequence in &plan.sequences {
+        for value in &sequence.issued_values {
+            let oid = session.query_json("SELECT $1::regclass::oid::text", &[(&sequence.name, Type::TEXT)]).await?[0];
+            advance_sequence(session, oid, *value).await?;
         }
-        let lacks_dependency = entry.dependencies.iter().any(|id| omitted_ids.contains(id));
-        if lacks_dependency && entry.has_kind(&["ACL", "COMMENT", "SECURITY LABEL"]) {
-            continue;
-        }
-        let omission = if lacks_dependency && plan.is_optional(entry) {
-            Some("it depends on an object that was not restored".to_owned())
-        } else {
-            try_create_object(session, plan, entry, &statements).await?
-        };
-        if let Some(reason) = omission {
-            omitted_ids.insert(entry.id);
-            marker.warnings.push(format!("{} was not restored: {reason}.", plan.describe_entry(entry)));
-            continue;
-        }
-        if needs_validation {
-            marker.foreign_keys.extend(session.query_json::<u32>(LIST_NEW_FOREIGN_KEYS, &[]).await?);
-        }
-        marker.views.extend(entry.has_kind(&["MATERIALIZED VIEW"]).then_some(entry.object.oid));
-        session.execute_statements("RELEASE entry").await?;
     }
-    for table @ Table { staged_name, other_parents, final_schema, .. } in &plan.tables {
-        if !other_parents.is_empty() {
+    let mut parent_keys = Vec::new();
+    for table in &plan.tables {
+        parent_keys.extend(prepare_attachment(session, table).await?);
+    }
+    let mut marker = create_dependents(session, plan).await?;
+    marker.foreign_keys.extend(parent_keys);
+    plan.calls.verify_new_objects(session).await?;
+    for table @ Table { staged_name, .. } in &plan.tables {
+        if table.has_other_parent {
             restore_inheritance(session, table).await?;
         }
+        if table.other_partition_parent.is_some() && table.partition_bounds.is_some() {
+            session
+                .execute_statements(&format!("ALTER TABLE {staged_name} DROP CONSTRAINT {BOUNDS_CONSTRAINT}"))
+                .await?;
+        }
+        marker.warnings.extend(restore_subscriptions(session, table).await?);
+    }
+    for Table { staged_name, final_schema, .. } in &plan.tables {
         session.execute_statements(&format!("ALTER TABLE {staged_name} SET SCHEMA {final_schema}")).await?;
     }
     for schema in HashSet::<_>::from_iter(plan.tables.iter().map(|table| &table.staging_schema)) {
@@ -203,27 +216,35 @@ pub async fn publish_tables(session: &Session, plan: &Plan) -> SqlResult<Marker>
     Ok(marker)
 }
 
-/// Validates the foreign keys and fills the materialized views, which blocks no writer. Returns the failures.
+/// Validates the foreign keys, and fills the materialized views and the extended statistics, which blocks no writer.
+/// Returns the failures.
 pub async fn finish_dependents(session: &Session, plan: &Plan, marker: &Marker) -> SqlResult<Vec<String>> {
     let views = plan.populated_views.iter().filter(|(oid, _)| marker.views.contains(oid));
     let views = Vec::from_iter(views.map(|(_, name)| name));
-    let query = "SELECT to_json(format('ALTER TABLE %s VALIDATE CONSTRAINT %I', conrelid::regclass, conname))::text
-        FROM pg_constraint WHERE oid = ANY ($1) AND contype = 'f'";
-    let mut statements: Vec<String> = session.query_json(query, &[(&marker.foreign_keys, Type::OID_ARRAY)]).await?;
-    let query = "SELECT to_json('REFRESH MATERIALIZED VIEW ' || name)::text FROM unnest($1) WITH ORDINALITY views (name, position)
-        JOIN pg_class ON oid = to_regclass(name) WHERE NOT relispopulated ORDER BY position";
-    statements.extend(session.query_json(query, &[(&views, Type::TEXT_ARRAY)]).await?);
-    let mut failures = Vec::new();
-    for statement in statements {
+    let has_statistics = plan.publication.iter().any(|entry| entry.has_kind(&["STATISTICS"]));
+    let tables = plan.tables.iter().filter(|table| has_statistics && !table.has_foreign_rows);
+    let tables = Vec::from_iter(tables.map(|table| &table.final_name));
+    let query = "SELECT json_build_array(statement, relowner::int8)::text FROM (
+            SELECT 1, 0, conrelid, format('ALTER TABLE %s VALIDATE CONSTRAINT %I', conrelid::regclass, conname)
+            FROM pg_constraint WHERE oid = ANY ($1) AND contype = 'f'
+            UNION ALL SELECT 2, 0, stxrelid, 'ANALYZE ONLY ' || name FROM unnest($2) name
+                JOIN pg_statistic_ext ON stxrelid = to_regclass(name) GROUP BY name, stxrelid
+            UNION ALL SELECT 3, position, oid, 'REFRESH MATERIALIZED VIEW ' || name FROM unnest($3) WITH ORDINALITY views (name, position)
+                JOIN pg_class ON oid = to_regclass(name) WHERE NOT relispopulated
+        ) statements (step, position, oid, statement) JOIN pg_class USING (oid) ORDER BY step, position";
+    let parameters = [
+        (&marker.foreign_keys as _, Type::OID_ARRAY),
+        (&tables as _, Type::TEXT_ARRAY),
+        (&views as _, Type::TEXT_ARRAY),
+    ];
+    let mut failures = marker.failures.clone();
+    for (statement, owner) in session.query_json::<(String, Oid)>(query, &parameters).await? {
+        session.apply_owner_settings(owner).await?;
         // A view's query runs as its owner, who may be subject to policies.
-        match session
-            .execute_statements(&format!("SET LOCAL row_security = on; {statement}"))
-            .await
-            .map_err(Error::from)
-        {
-            Err(error) if !error.is_retryable() => failures.push(format!("`{statement}` failed: {}", error.message)),
-            result => result?,
+        if let Err(error) = session.client.batch_execute(&format!("SET LOCAL row_security = on; {statement}")).await {
+            failures.push(format!("`{statement}` failed: {}", describe_refusal(error)?));
         }
+        session.restore_settings().await?;
     }
     Ok(failures)
 }

@@ -9,11 +9,13 @@ use tokio_postgres::types::Type;
 
 use super::archive::Entry;
 use super::plan::{Plan, Table, dump_schema, load_tables};
-use super::publication::Marker;
-use super::{DEFAULT_JOB_COUNT, Restorer, open_live_session, truncation};
-use crate::catalog::list_unlogged_tables;
+use super::publication::{Marker, run_transaction};
+use super::sequences::{Advances, list_reset_sequences, load_sequences};
+use super::truncation::{Layouts, insert_truncated_rows};
+use super::{DEFAULT_JOB_COUNT, Restorer, open_live_session};
+use crate::catalog::{find_table, list_unlogged_tables, parse_name};
 use crate::reversal::revert_each_row;
-use crate::session::{Session, SqlResult};
+use crate::session::{Session, SqlError, SqlResult};
 use crate::wal::{Files, find_commits};
 use crate::{RevertReport, RevertTask, TableReversal};
 
@@ -38,6 +40,35 @@ fn require_same_schema(expected: &[Entry], actual: &[Entry]) -> Result<()> {
             Err(build_refusal(&format!("the transaction also changed {} {}", object.kind, object.tag)))
         }
         None => Ok(()),
+    }
+}
+
+/// The history has no rows of a foreign or an unlogged table, so the command must skip each one that the transaction truncated.
+async fn exclude_unlogged_tables(later: &Session, task: &RevertTask, truncated: &mut Vec<Oid>) -> SqlResult<()> {
+    let mut skipped_tables = Vec::new();
+    for name in &task.options.skip_tables {
+        let table = find_table(later, &parse_name(later, name).await?).await?;
+        let query = "SELECT $1::text UNION SELECT relid::oid::text FROM pg_partition_tree($1)";
+        skipped_tables.extend(later.query_json::<Oid>(query, &[(&table, Type::OID)]).await?);
+    }
+    let query = "SELECT ftrelid::text FROM pg_foreign_table JOIN pg_class c ON c.oid = ftrelid
+        JOIN pg_namespace n ON n.oid = relnamespace WHERE nspname || '.' || relname = ANY ($1)";
+    let foreign_tables: Vec<Oid> =
+        later.query_json(query, &[(&task.transactions.listed_tables, Type::TEXT_ARRAY)]).await?;
+    for table in list_unlogged_tables(later).await? {
+        let is_truncated = truncated.contains(&table.oid) || foreign_tables.contains(&table.oid);
+        if is_truncated && !skipped_tables.contains(&table.oid) {
+            return Err(Error::refused(format!(
+                "the history has no rows of the foreign or unlogged table {0}; pass --skip-table {0}",
+                table.name
+            ))
+            .into());
+        }
+        truncated.retain(|oid| *oid != table.oid);
+    }
+    match truncated.is_empty() {
+        true => Err(Error::refused("the transaction has truncated no logged table").into()),
+        false => Ok(()),
     }
 }
 
@@ -76,7 +107,7 @@ pub async fn run_table_reversal(context: &JobContext, task: RevertTask) -> Resul
     }
     let (old_files, new_files) = tokio::try_join!(list_table_files(&source), list_table_files(&later))?;
     let changed_tables = old_files.iter().filter(|(oid, file)| new_files.get(oid) != Some(file)).map(|(&oid, _)| oid);
-    let (truncated, dropped): (Vec<_>, Vec<_>) = changed_tables.partition(|oid| new_files.contains_key(oid));
+    let (mut truncated, dropped): (Vec<_>, Vec<_>) = changed_tables.partition(|oid| new_files.contains_key(oid));
     if truncated.is_empty() == dropped.is_empty() {
         return Err(build_refusal("the transaction did not only drop, or only truncate, existing tables"));
     }
@@ -86,6 +117,12 @@ pub async fn run_table_reversal(context: &JobContext, task: RevertTask) -> Resul
     if truncated.is_empty() {
         if !task.options.skip_tables.is_empty() {
             return Err(build_refusal("the reversal of a drop cannot skip a table"));
+        }
+        let sequences = load_sequences(&source, &[]).await?;
+        if let Some(sequence) =
+            list_reset_sequences(&sequences, &later, &task.transactions.sequence_rewinds).await?.first()
+        {
+            return Err(build_refusal(&format!("the transaction also reset sequence {}", sequence.name)));
         }
         drop((later, after));
         let definitions = context.open_snapshot(commit.record_start_lsn);
@@ -98,6 +135,7 @@ pub async fn run_table_reversal(context: &JobContext, task: RevertTask) -> Resul
         Ok(reverter.build_report(&plan.tables, reverter.revert_drop(&plan).await?))
     } else {
         require_same_schema(&dump_schema(context, &before, &source).await?, &later_schema)?;
+        exclude_unlogged_tables(&later, &task, &mut truncated).await?;
         let mut tables = load_tables(&source, &truncated, "", None).await?;
         tables.retain(|table| truncated.contains(&table.oid));
         // `CLUSTER` also gives a table a new file, and logs none of its rows.
@@ -138,11 +176,14 @@ impl Reverter<'_> {
         let was_reverted = Marker::find(&target, first_name, &self.request).await?.is_some();
         if self.task.options.apply {
             let report = restorer.restore_tables(&self.request).await?;
-            report.check_failures()?;
+            let add_warnings =
+                |error: Error| Error::internal([&[error.message], &report.warnings[..]].concat().join("\n"));
+            report.check_failures().map_err(add_warnings)?;
             let row_counts = report.tables.iter().map(|table| table.row_count).collect();
             return Ok(Outcome { row_counts, xid: Some(report.xid), was_reverted, warnings: report.warnings });
         }
-        let warnings = if was_reverted { Vec::new() } else { restorer.rehearse_restore(&target).await?.warnings };
+        let marker = if was_reverted { Marker::default() } else { restorer.rehearse_restore(&target).await? };
+        let warnings = [marker.warnings, marker.failures].concat();
         let mut row_counts = Vec::new();
         for table in &plan.tables {
             let query = format!("SELECT count(*)::text FROM ONLY {}", table.original_name);
@@ -151,54 +192,97 @@ impl Reverter<'_> {
         Ok(Outcome { row_counts, xid: None, was_reverted, warnings })
     }
 
-    /// `later` is a session in the state just after the truncation. One `COPY` is fastest, but cannot leave out a row.
+    /// One `COPY` is fastest, but cannot leave out a row. Returns a marker with `has_row_markers` if it has inserted nothing.
+    async fn try_copy(
+        &self,
+        later: &Session,
+        target: &Session,
+        tables: &[Table],
+        advances: &Advances,
+    ) -> SqlResult<Marker> {
+        self.context.report_progress("copying rows".into());
+        let (options, layouts) = (&self.task.options, Layouts::load(later, tables).await?);
+        let copy_rows = async |timeout_millis| {
+            layouts.lock_unchanged_tables(target, timeout_millis).await?;
+            let mut marker =
+                Marker { branchline_restore: self.request.clone(), has_row_markers: true, ..Marker::default() };
+            if !options.batched && options.skip_tables.is_empty() {
+                target.execute_statements("SAVEPOINT copy").await?;
+                let result = insert_truncated_rows(self.source, target, tables, timeout_millis).await;
+                self.source.restore_settings().await?;
+                match result {
+                    Ok(row_counts) => {
+                        // An insert that has taken a restored row's ID waits for this transaction, and holds the sequence's lock.
+                        match advances.advance_sequences(target).await {
+                            Err(SqlError::Contention) => {
+                                return target.execute_statements("ROLLBACK TO copy").await.map(|()| None);
+                            }
+                            result => result?,
+                        }
+                        marker = Marker {
+                            row_counts,
+                            warnings: advances.warnings.clone(),
+                            has_row_markers: false,
+                            ..marker
+                        };
+                    }
+                    Err(SqlError::Contention) => return Err(SqlError::Contention),
+                    Err(SqlError::Other(error)) if error.kind != ErrorKind::Refused => return Err(error.into()),
+                    Err(_) => target.execute_statements("ROLLBACK TO copy").await?,
+                }
+            }
+            marker.save(target, &tables[0].final_name).await.map(Some)
+        };
+        // Each ID that is issued meanwhile would be another conflict. A reversal that will probably be refused changes nothing.
+        let mut advances_first = options.skip_conflicts || !advances.has_issued_value(target).await?;
+        loop {
+            if advances_first {
+                layouts.require_unchanged(target).await?;
+                run_transaction(target, "COMMIT", async |_| advances.advance_sequences(target).await).await?;
+            }
+            if let Some(marker) = run_transaction(target, "COMMIT", &copy_rows).await? {
+                return Ok(marker);
+            }
+            advances_first = true;
+        }
+    }
+
+    /// `later` is a session in the state just after the truncation.
     async fn revert_truncation(&self, later: &Session, tables: &[Table]) -> SqlResult<RevertReport> {
         let ((target, snapshot), first_name) = (self.open_target().await?, &tables[0].final_name);
         let options = &self.task.options;
         target.client.query_typed(super::LOCK_REQUEST, &[(&self.request, Type::TEXT)]).await?;
         let earlier_marker = Marker::find(&target, first_name, &self.request).await?;
         let was_reverted = earlier_marker.is_some();
+        let advances =
+            Advances::load([self.source, later, &target], tables, &self.task.transactions.sequence_rewinds).await?;
         let marker = match earlier_marker {
             Some(marker) => marker,
-            None => {
-                self.context.report_progress("copying rows".into());
-                target.execute_statements("BEGIN").await?;
-                truncation::lock_unchanged_tables(later, &target, tables).await?;
-                let mut marker =
-                    Marker { branchline_restore: self.request.clone(), has_row_markers: true, ..Marker::default() };
-                if !options.batched && options.skip_tables.is_empty() {
-                    target.execute_statements("SAVEPOINT copy").await?;
-                    match truncation::insert_truncated_rows(self.source, later, &target, tables)
-                        .await
-                        .map_err(Error::from)
-                    {
-                        Ok(row_counts) => marker = Marker { row_counts, has_row_markers: false, ..marker },
-                        Err(error) if error.kind == ErrorKind::Refused => {
-                            target.execute_statements("ROLLBACK TO copy").await?
-                        }
-                        Err(error) => return Err(error.into()),
-                    }
-                }
-                let marker = marker.save(&target, first_name).await?;
-                target.execute_statements("COMMIT").await?;
-                marker
-            }
+            None => Box::pin(self.try_copy(later, &target, tables, &advances)).await?,
         };
         if !marker.has_row_markers {
             let Marker { row_counts, xid, warnings, .. } = marker;
             return Ok(self.build_report(tables, Outcome { row_counts, xid: Some(xid), was_reverted, warnings }));
         }
         drop(snapshot);
-        let oids = Vec::from_iter(tables.iter().map(|table| table.oid));
-        let report = Box::pin(revert_each_row(self.context, self.task, &oids)).await?;
-        if report.applied {
-            let advance_sequences = async {
-                target.execute_statements("BEGIN").await?;
-                truncation::advance_restarted_sequences(self.source, later, &target).await?;
-                target.execute_statements("COMMIT").await
-            };
-            advance_sequences.await.map_err(|error| Error::from(error).report_change("reverted the rows"))?;
+        let advance_sequences =
+            || run_transaction(&target, "COMMIT", async |_| advances.advance_sequences(&target).await);
+        if options.apply && options.skip_conflicts {
+            advance_sequences().await?;
         }
+        let oids = Vec::from_iter(tables.iter().map(|table| table.oid));
+        let result = Box::pin(revert_each_row(self.context, self.task, &oids)).await;
+        let is_refused =
+            result.as_ref().map_or_else(|error| error.kind == ErrorKind::Refused, |report| !report.applied);
+        if options.apply && is_refused && !was_reverted {
+            // No row is back, so the next command can try the `COPY` again.
+            target.execute_statements(&format!("COMMENT ON TYPE {first_name} IS NULL")).await?;
+        }
+        let mut report = result?;
+        if report.applied {
+            advance_sequences().await.map_err(|error| Error::from(error).report_change("reverted the rows"))?;
+        }
+        report.warnings.extend(advances.warnings.iter().cloned());
         Ok(report)
     }
 

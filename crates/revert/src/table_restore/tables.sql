@@ -8,9 +8,18 @@ SELECT json_build_object(
     'final_name', format('%I.%I', final_schema, new_name),
     'staging_schema', staging_schema,
     'final_schema', quote_ident(final_schema),
-    'other_parents', ARRAY(
-        SELECT inhparent::regclass FROM pg_inherits
-        WHERE inhrelid = c.oid AND NOT relispartition AND inhparent NOT IN (TABLE members) ORDER BY inhseqno),
+    'parents', ARRAY(SELECT inhparent::regclass FROM pg_inherits WHERE inhrelid = c.oid AND NOT relispartition ORDER BY inhseqno),
+    'has_other_parent', EXISTS (SELECT FROM pg_inherits WHERE inhrelid = c.oid AND inhparent NOT IN (TABLE members)),
+    'other_partition_parent', (
+        SELECT inhparent::regclass FROM pg_inherits WHERE inhrelid = c.oid AND relispartition AND inhparent NOT IN (TABLE members)),
+    'partition_bounds', pg_get_partition_constraintdef(c.oid),
+    'has_foreign_rows', relkind = 'f' OR c.oid IN (SELECT inhparent FROM pg_inherits) AND EXISTS (TABLE members INTERSECT SELECT ftrelid FROM pg_foreign_table),
+    'subscriptions', ARRAY(
+        SELECT json_build_object('oid', srsubid::int8, 'name', subname, 'is_ready', srsubstate = 'r', 'lsn', srsublsn)
+        FROM pg_subscription_rel JOIN pg_subscription s ON s.oid = srsubid WHERE srrelid = c.oid AND $3 IS NULL),
+    'object_columns', ARRAY(
+        SELECT quote_ident(attname) FROM pg_attribute JOIN pg_type t ON t.oid = atttypid WHERE attrelid = c.oid
+            AND ARRAY[t.oid, typelem, typbasetype] && '{regclass, regtype, regproc, regprocedure}'::regtype[]::oid[] ORDER BY attnum),
     'inherited_columns', ARRAY(SELECT attname FROM pg_attribute WHERE attrelid = c.oid AND NOT attislocal),
     'inherited_constraints', ARRAY(SELECT conname FROM pg_constraint WHERE conrelid = c.oid AND NOT conislocal),
     'columns', coalesce(columns, ''),
