@@ -29,6 +29,7 @@ from reproductions.metadata.identity import (
     read_node_log,
     stop_cluster_and_serve_copy,
 )
+from reproductions.metadata.records import call_etcd, write_record
 from reproductions.support.databases import COUNT_ORDERS, FAST_ARCHIVING, INSERT_ORDERS, start_database, wait_for_query
 from reproductions.support.disasters import kill_nodes_together
 from reproductions.support.nodes import replace_configuration, restart_nodes
@@ -209,3 +210,22 @@ def check_token_write_without_reply_does_not_stop_uploads(context):
     restart_nodes(cluster, ["page-server-2"])
     wait_for_verified_bucket(cluster, "page-server-2")
     cluster.create_database("shop")
+
+
+@define_case(timeout_seconds=200)
+def check_deleted_first_upload_of_earlier_release_is_no_missing_token(context):
+    """Release 204a753 used the token's key for the first object that a node stored, and the cluster restarts.
+
+    Trigger: the record names such an object, which cleanup has deleted. Control: it names the token.
+    """
+    cluster, uri = start_database(context)
+    kill_nodes_together(cluster, cluster.list_nodes(*SERVICE_ROLES))
+    key = b"branchline/v1/first-upload/"
+    require_condition("kvs" in call_etcd(cluster, "kv/range", {"key": key}), f"etcd lacks {key=}")
+    if context.should_inject_fault:
+        write_record(cluster, key, {"path": "databases/0/wal/0000000000c01950-0000000000000000", "restore_count": 0})
+    cluster.require_command("cluster", "up")
+    for name in cluster.list_nodes("controller", "log-server", "page-server"):
+        wait_for_verified_bucket(cluster, name)
+    run_query(uri, INSERT_ORDERS)
+    cluster.require_command("gc", "shop")

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use axum::Router;
 use branchline_compute_shared::{FILL_WAL_PAGE_SQL, WriteFence};
-use branchline_log::GetWriterCommit;
+use branchline_log::{GetSavedCommit, GetWriterCommit};
 use branchline_rpc::RpcRouter;
 use branchline_rpc::calls::access::ListRoleMemberships;
 use branchline_rpc::calls::agent::*;
@@ -48,6 +48,9 @@ async fn fence_writes(server: &Server, route_version: u64, open_transaction_time
 pub fn build_routes(agent: &Arc<Agent>) -> Router {
     RpcRouter::new(agent.clone())
         .isolate_panics()
+        .add_handler(
+            |agent, request: GetSavedCommit| async move { agent.cluster.log.load_saved_commit(&request).await },
+        )
         .add_handler(|agent, request: GetWriterCommit| async move { Ok(agent.cluster.log.get_writer_commit(&request)) })
         .add_handler(|agent, InitializeBranch { branch }| async move {
             initialize::initialize_branch(

@@ -7,7 +7,7 @@ use branchline_jobs::{
     GetJobProgress, JOB_ID_LENGTH, JobStatus, JobTask, ReadJobOutput, RunJob, SnapshotId, format_snapshot_prefix,
 };
 use branchline_metadata::Transaction;
-use branchline_metadata::records::{BranchRecord, ComputeRecord, DatabaseRecord, Masking};
+use branchline_metadata::records::{BranchNameRecord, BranchRecord, ComputeRecord, DatabaseRecord, Masking};
 use branchline_types::{BranchId, ComputeId, Error, Lsn, NodeName, Result};
 use futures::future::{join_all, try_join_all};
 use serde::de::DeserializeOwned;
@@ -24,6 +24,7 @@ use crate::tokens::Caller;
 use crate::{branches, computes, names, targets};
 
 const CALL_TIMEOUT: Duration = Duration::from_secs(10);
+const BACKUP_TIMEOUT: Duration = Duration::from_secs(30);
 const RESTART_DELAY: Duration = Duration::from_millis(500);
 /// A job fails if no call of it succeeds for this long, or after this many restarts.
 const OUTAGE_TIMEOUT: Duration = Duration::from_secs(120);
@@ -160,6 +161,14 @@ struct Supervisor<'a> {
     may_have_restarted: bool,
 }
 
+/// The loss of etcd would lose a job's commits on a branch that the metadata backup lacks.
+async fn wait_for_branch_backup(controller: &Controller, branch: BranchId) -> Result<()> {
+    let key = (branch.get_database(), controller.metadata.get_required::<BranchRecord>(&branch).await?.value.name);
+    let Some(name) = controller.metadata.get_record::<BranchNameRecord>(&key).await? else { return Ok(()) };
+    let result = controller.backup_progress.wait_for_revision(name.revision, BACKUP_TIMEOUT).await;
+    result.map_err(|error| Error::internal(format!("branch {} is new: {}", key.1, error.message)))
+}
+
 /// Runs `task` on the server of `branch`, with snapshots from the history of `source`.
 pub async fn run_job<T: DeserializeOwned>(
     controller: &Controller,
@@ -169,6 +178,7 @@ pub async fn run_job<T: DeserializeOwned>(
     branch: BranchId,
     task: JobTask,
 ) -> Result<(T, JobOutput)> {
+    wait_for_branch_backup(controller, branch).await?;
     let job = get_job_id(&request.id);
     let snapshots = list_snapshots(controller, database, &job).await?;
     let mut supervisor = Supervisor {

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use branchline_metadata::records::{BranchRecord, DatabaseRecord};
-use branchline_types::Result;
+use branchline_types::{BranchId, Result};
 use futures::{StreamExt, TryStreamExt, stream};
 
 use crate::api::{Branch, NeededRecovery};
@@ -17,7 +17,7 @@ const DESCRIPTION_TIMEOUT: Duration = Duration::from_millis(500);
 /// A stopped branch whose WAL is archived needs no call.
 async fn needs_recovery(controller: &Controller, branch: &BranchRecord) -> Result<bool> {
     match controller.log.get_logs().get_record(&branch.id) {
-        Some(log) if branch.deleted_at.is_none() => controller.log.needs_recovery(&log).await,
+        Some(log) if !branch.has_lost_history() => controller.log.needs_recovery(&log).await,
         _ => Ok(false),
     }
 }
@@ -41,9 +41,23 @@ pub async fn list_branches(controller: &Controller, databases: &DatabaseNames) -
     branches.retain(|branch| databases.contains_key(&branch.id.get_database()));
     branches.sort_by_key(|branch| (&databases[&branch.id.get_database()], branch.ancestry.len()));
     let checks = stream::iter(branches).map(|branch| async move {
-        let needed =
-            NeededRecovery { database: databases[&branch.id.get_database()].clone(), branch: branch.name.clone() };
+        // Cleanup needs the log of a deleted branch too, whose name can be another's.
+        let name =
+            if branch.deleted_at.is_some() { format!("{}@{}", branch.name, branch.id) } else { branch.name.clone() };
+        let needed = NeededRecovery { database: databases[&branch.id.get_database()].clone(), branch: name };
         Ok(Vec::from_iter(needs_recovery(controller, &branch).await?.then_some(needed)))
     });
     checks.buffered(MAX_CONCURRENT_CHECKS).try_concat().await
+}
+
+/// Returns the deleted branch that `name` stands for, if `list_branches` can have returned it for one.
+pub async fn find_deleted_branch(
+    controller: &Controller,
+    database: &DatabaseRecord,
+    name: &str,
+) -> Result<Option<BranchRecord>> {
+    let id = name.rsplit_once('@').and_then(|(_, id)| id.parse::<BranchId>().ok());
+    let Some(id) = id.filter(|id| id.get_database() == database.id) else { return Ok(None) };
+    let branch = controller.metadata.get_record::<BranchRecord>(&id).await?;
+    Ok(branch.map(|branch| branch.value).filter(|branch| branch.deleted_at.is_some()))
 }

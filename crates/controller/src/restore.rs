@@ -223,6 +223,11 @@ pub async fn recover_log(
     if !options.accept_data_loss {
         return Err(Error::refused("a forced recovery can lose acknowledged commits; pass --accept-data-loss"));
     }
+    let record = controller.metadata.get_required::<BranchRecord>(&branch).await?;
+    // Its parent's recovery has discarded its fork point, so it is purged.
+    if record.has_lost_history() {
+        return Ok((None, Vec::new()));
+    }
     let force_recovery = || async {
         let end = controller.log.force_recovery(branch).await?;
         if !controller.metadata.get_required::<LogRecord>(&branch).await?.incarnation.starts_at(end.lsn) {
@@ -239,6 +244,9 @@ pub async fn recover_log(
         Ok((Transaction::new().put_record(&event), Some(RecoveredEnd { lsn: end.lsn, time: end.commit_time })))
     };
     let end = request.commit_once(controller, "recover", force_recovery).await?;
+    if record.deleted_at.is_some() {
+        return Ok((end, Vec::new()));
+    }
     let assignment = computes::assign_compute(controller, branch, Priority::TestBranch);
     assignment.await.map_err(|error| error.report_change("recovered the log"))?;
     computes::wait_for_compute(controller, branch).await?;

@@ -84,6 +84,27 @@ pub async fn list_branches(
     database: &DatabaseRecord,
     prefix: &impl RecordKey,
 ) -> Result<Vec<api::Branch>> {
+    let is_listed =
+        |branch: &BranchRecord| branch.deleted_at.is_none() && !branch.is_internal() && !branch.is_schema_copy();
+    describe_branches(controller, database, prefix, is_listed).await
+}
+
+/// Like `build_branch`, and also for a deleted branch.
+pub async fn build_recovered_branch(
+    controller: &Controller,
+    database: &DatabaseRecord,
+    branch: BranchId,
+) -> Result<api::Branch> {
+    let view = describe_branches(controller, database, &branch, |_| true).await?.pop();
+    view.ok_or_else(|| Error::not_found("the branch was purged meanwhile"))
+}
+
+async fn describe_branches(
+    controller: &Controller,
+    database: &DatabaseRecord,
+    prefix: &impl RecordKey,
+    is_listed: fn(&BranchRecord) -> bool,
+) -> Result<Vec<api::Branch>> {
     let metadata = &controller.metadata;
     let (mut branches, endpoints, computes, statuses) = tokio::try_join!(
         metadata.list_records::<BranchRecord>(prefix),
@@ -107,10 +128,7 @@ pub async fn list_branches(
     let listed_names: HashMap<_, _> =
         branches.iter().map(|branch| (branch.id, branch.get_display_name().to_owned())).collect();
     let mut views = Vec::new();
-    for branch in branches
-        .iter()
-        .filter(|branch| branch.deleted_at.is_none() && !branch.is_internal() && !branch.is_schema_copy())
-    {
+    for branch in branches.iter().filter(|branch| is_listed(branch)) {
         // A purged parent contributed no WAL, so the nearest ancestor is the true parent.
         let mut parent = None;
         for id in branch.parent.into_iter().chain(branch.ancestry.first().map(|fork| fork.branch)) {

@@ -42,10 +42,10 @@ mod spread;
 mod tests;
 mod writer;
 
-pub use archive::{scrub_archive, verify_archive};
+pub use archive::{format_archive_path, scrub_archive, verify_archive};
 pub use batch::{RecordBatch, ShardRecord, WalBatch};
 use branchline_types::{Error, Result};
-pub use client::{FetchPace, GetWriterCommit, Lineage, LogClient, MissingWal, Subscription};
+pub use client::{FetchPace, GetSavedCommit, GetWriterCommit, Lineage, LogClient, MissingWal, Subscription};
 pub use protocol::{LEASE_DURATION, MAX_CLOCK_SKEW, QUORUM_SIZE};
 pub use request::IDLE_TIMEOUT;
 pub use scan::CommitLocation;

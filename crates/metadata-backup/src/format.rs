@@ -1,13 +1,15 @@
 //! The objects of a metadata backup.
 //!
 //! An object is one zstd frame with a checksum, which holds a [`Backup`] as JSON. Its name is
-//! `metadata/RESTORE_COUNT-REVISION-DELETE_COUNT-NONCE.CLUSTER_ID` in fixed-width hexadecimal, so a cluster's greatest
-//! name is its latest state, whichever node wrote it. Earlier releases omitted `.CLUSTER_ID`.
+//! `metadata/RESTORE_COUNT-REVISION-DELETE_COUNT-NONCE_PERIOD_NUMBER_PERIOD_NONCE.CLUSTER_ID` in fixed-width hexadecimal,
+//! so a cluster's greatest name is its latest state, whichever node wrote it. Earlier releases omitted the period, and
+//! `.CLUSTER_ID`.
 
 use std::collections::BTreeMap;
 use std::io::Write;
 
 use branchline_metadata::Revision;
+use branchline_metadata::records::PeriodRecord;
 use branchline_types::{ClusterId, Error, Result, ResultExt, Timestamp};
 use futures::TryStreamExt;
 use object_store::path::Path;
@@ -23,8 +25,10 @@ pub const FORMAT_VERSION: u32 = 2;
 pub struct Sequence {
     pub restore_count: u32,
     pub revision: Revision,
-    /// Deletions after `revision`.
+    /// Deletions, and other programs' writes, after `revision`.
     pub delete_count: u32,
+    /// The period at `revision`. It tells two histories with that revision apart.
+    pub period: Option<PeriodRecord>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -73,9 +77,10 @@ impl Backup {
             encoder.finish()
         };
         let bytes = tokio::task::spawn_blocking(encode_json).await.map_err(Error::internal)??;
-        let (Sequence { restore_count, revision, delete_count }, nonce) = (sequence, rand::random::<u64>());
+        let (Sequence { restore_count, revision, delete_count, period }, nonce) = (sequence, rand::random::<u64>());
+        let period = period.map(|period| format!("_{:016x}_{:016x}", period.number, period.nonce)).unwrap_or_default();
         let suffix = cluster_id.map(|id| format!(".{id}")).unwrap_or_default();
-        let name = format!("{restore_count:08x}-{revision:016x}-{delete_count:08x}-{nonce:016x}{suffix}");
+        let name = format!("{restore_count:08x}-{revision:016x}-{delete_count:08x}-{nonce:016x}{period}{suffix}");
         let path = Path::from(format!("{PREFIX}/{name}"));
         objects.put(&path, bytes.into()).await.map_err(Error::unavailable)?;
         Ok(path)
@@ -108,12 +113,23 @@ pub fn parse_cluster_id(backup: &ObjectMeta) -> Option<ClusterId> {
     backup.location.extension()?.parse().ok()
 }
 
+fn parse_period(backup: &ObjectMeta) -> Option<PeriodRecord> {
+    let mut parts = backup.location.filename()?.split(['_', '.']).skip(1);
+    let mut parse_part = || u64::from_str_radix(parts.next()?, 16).ok();
+    Some(PeriodRecord { number: parse_part()?, nonce: parse_part()? })
+}
+
 pub fn parse_sequence(backup: &ObjectMeta) -> Result<Sequence> {
     let mut parts = backup.location.filename().unwrap_or_default().split('-');
     let mut parse_part = || i64::from_str_radix(parts.next()?, 16).ok();
     let mut parse_name = || {
         let (restore_count, revision, delete_count) = (parse_part()?, parse_part()?, parse_part()?);
-        Some(Sequence { restore_count: restore_count as u32, revision, delete_count: delete_count as u32 })
+        Some(Sequence {
+            restore_count: restore_count as u32,
+            revision,
+            delete_count: delete_count as u32,
+            period: parse_period(backup),
+        })
     };
     parse_name().ok_or_else(|| Error::corruption(format!("{} is not the name of a backup", backup.location)))
 }

@@ -7,6 +7,7 @@
 mod format;
 mod mirror;
 mod restore;
+mod restored_records;
 #[cfg(test)]
 mod tests;
 mod upload;

@@ -16,6 +16,7 @@ use serde::Serialize;
 use crate::format::{
     Backup, Sequence, StoredValue, has_backups, have_equal_sequences, list_backups, parse_cluster_id, parse_sequence,
 };
+use crate::restored_records::{add_archiving_records, delete_temporary_branches};
 
 /// etcd allows 128 operations and 1.5 MB in a transaction.
 const KEYS_PER_TRANSACTION: usize = 64;
@@ -96,10 +97,12 @@ impl MetadataSnapshot {
         backup.entries.remove(&format_key::<ClusterRecord>(&()));
         let mut unknown_records = BTreeMap::new();
         update_records(&mut backup, &mut unknown_records, |log: &mut LogRecord| log.may_lack_epochs = true);
+        add_archiving_records(&mut backup);
         update_records(&mut backup, &mut unknown_records, ArchivingRecord::skip_lost_timelines);
         // An operation can have failed after the backup, and must not act once its command has reported that.
         let operation_prefix = format!("{KEY_ROOT}{}/", branchline_metadata::records::OPERATIONS_TABLE);
         backup.entries.retain(|key, _| !key.starts_with(&operation_prefix));
+        delete_temporary_branches(&mut backup);
         // Controllers register again. Those that never return would prevent the verification of each node's bucket.
         let node_prefix = format_key::<NodeRecord>(&());
         backup.entries.retain(|key, value| {

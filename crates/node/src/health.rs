@@ -59,6 +59,11 @@ impl NodeHealth {
         self.links.lock().is_stopping = true;
     }
 
+    /// For a log server, which probes no disk.
+    pub fn set_journal_full(&self, is_full: bool) {
+        self.links.lock().is_disk_unwritable = is_full;
+    }
+
     pub fn set_bucket_verified(&self, is_verified: bool) {
         self.is_bucket_unverified.store(!is_verified, Ordering::Relaxed);
     }

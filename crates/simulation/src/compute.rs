@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use branchline_compute_agent::{StatusPublisher, StorageProbes, build_idle_stop};
-use branchline_log::{GetWriterCommit, LogClient, LogWriter, WriterObserver};
+use branchline_log::{GetSavedCommit, GetWriterCommit, LogClient, LogWriter, WriterObserver};
 use branchline_metadata::records::{ComputeRecord, ComputeState, ComputeStatusRecord};
 use branchline_metadata::{TableCache, Transaction};
 use branchline_node::{Listeners, NodeContext};
@@ -221,6 +221,7 @@ pub async fn run_service(context: NodeContext, listeners: Listeners, oracle: Arc
     let probes = StorageProbes::new(log.clone(), context.rpc.clone(), context.health.clone(), shard_maps);
     let agent = Arc::new(Agent { context: context.clone(), log, computes, probes, writers: Mutex::default(), oracle });
     let routes = RpcRouter::new(agent.clone())
+        .add_handler(|agent, request: GetSavedCommit| async move { agent.log.load_saved_commit(&request).await })
         .add_handler(|agent, request: GetWriterCommit| async move { Ok(agent.log.get_writer_commit(&request)) })
         .add_handler(|agent, InitializeBranch { branch }| async move { agent.initialize_branch(branch).await })
         .add_handler(|agent, call: StopIdleCompute| async move {

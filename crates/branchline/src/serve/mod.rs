@@ -174,10 +174,7 @@ impl<C: clap::Args> ServeArguments<C> {
         };
         context.check_no_successor().await?;
         if matches!(role, NodeRole::Controller | NodeRole::LogServer | NodeRole::PageServer) {
-            identity::start_upload_check(&membership.bucket, context.clone());
-        }
-        if role == NodeRole::LogServer {
-            enrollment::enroll_log_server(&context).await?;
+            identity::start_upload_check(&membership, context.clone());
         }
         if role != NodeRole::Gateway {
             let NodeContext { health, objects, name, .. } = context.clone();
@@ -189,9 +186,16 @@ impl<C: clap::Args> ServeArguments<C> {
         if matches!(role, NodeRole::ComputeAgent | NodeRole::PageServer) {
             tokio::spawn(context.health.clone().monitor_disk(context.data_directory.clone()));
         }
-        tracing::info!(name = %context.name, %role, cluster_id = %membership.cluster_id, address = context.control_address, "starting");
+        let cluster_id = membership.cluster_id;
+        let start_service = async {
+            if role == NodeRole::LogServer {
+                enrollment::enroll_log_server(&context).await?;
+            }
+            tracing::info!(name = %context.name, %role, %cluster_id, address = context.control_address, "starting");
+            run_service(context, listeners, service_config).await
+        };
         tokio::select! {
-            result = run_service(context, listeners, service_config) => result,
+            result = start_service => result,
             Err(error) = membership.monitor_bucket(&etcd_guard), if role != NodeRole::Gateway => Err(error),
         }
     }

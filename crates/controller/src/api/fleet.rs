@@ -72,6 +72,7 @@ pub struct Event {
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct NeededRecovery {
     pub database: String,
+    /// It is `NAME@ID` for a deleted branch.
     pub branch: String,
 }
 

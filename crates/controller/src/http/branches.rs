@@ -284,11 +284,14 @@ async fn recover_branch(
     Body(options): Body<RecoverBranch>,
 ) -> ApiResult<Branch> {
     let database = find_database(&controller, &database).await?;
-    let branch = find_branch(&controller, &database, &branch).await?.id;
+    let branch = match crate::needed_recoveries::find_deleted_branch(&controller, &database, &branch).await? {
+        Some(deleted) => deleted.id,
+        None => find_branch(&controller, &database, &branch).await?.id,
+    };
     let (recovered_end, disabled_subscriptions) = restore::recover_log(&controller, &request, branch, &options).await?;
     Ok(Json(Branch {
         recovered_end,
         disabled_subscriptions,
-        ..views::build_branch(&controller, &database, branch).await?
+        ..views::build_recovered_branch(&controller, &database, branch).await?
     }))
 }

@@ -22,7 +22,7 @@ use branchline_metadata::records::{ArchiveExtent, LogCursor};
 use branchline_postgres_format::Xid;
 use branchline_types::LogPosition;
 pub use builder::{ArchiveObject, Block, ObjectBuilder};
-pub use reader::{Archive, FrameCache, verify_archive};
+pub use reader::{Archive, FrameCache, format_archive_path, verify_archive};
 pub use scrub::scrub_archive;
 use serde::{Deserialize, Serialize};
 

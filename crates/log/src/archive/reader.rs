@@ -91,13 +91,21 @@ pub async fn verify_archive(
     archive.verify_wal(&record, from).await
 }
 
+fn format_archive_prefix(branch: BranchId) -> Path {
+    Path::from(format!("{}/wal", branch.get_object_prefix()))
+}
+
+pub fn format_archive_path(branch: BranchId, extent: &ArchiveExtent) -> Path {
+    Path::from(format!("{}/{:016x}-{:016x}", format_archive_prefix(branch), extent.object_end.0, extent.object_nonce))
+}
+
 impl Archive {
     pub(super) fn get_prefix(&self) -> Path {
-        Path::from(format!("{}/wal", self.branch.get_object_prefix()))
+        format_archive_prefix(self.branch)
     }
 
     pub(super) fn get_path(&self, extent: &ArchiveExtent) -> Path {
-        Path::from(format!("{}/{:016x}-{:016x}", self.get_prefix(), extent.object_end.0, extent.object_nonce))
+        format_archive_path(self.branch, extent)
     }
 
     pub async fn put_object(&self, extent: &ArchiveExtent, bytes: Bytes) -> Result<()> {

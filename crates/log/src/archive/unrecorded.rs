@@ -8,6 +8,7 @@ use object_store::path::Path;
 use object_store::{ObjectMeta, ObjectStoreExt};
 
 use super::Archive;
+use crate::protocol::messages::Chunk;
 use crate::scan::Target;
 
 /// Returns the extent of the whole object.
@@ -40,13 +41,14 @@ impl Archive {
         Ok(extents)
     }
 
-    /// Returns the longest readable archive that agrees with the closed epochs of `log`, and ends after them.
+    /// Returns the longest readable archive that agrees with the closed epochs of `log`, and ends after `min_lsn`.
     pub async fn find_continuation(
         &self,
         log: &LogRecord,
         current: Option<&ArchiveRecord>,
+        min_lsn: Lsn,
     ) -> Result<Option<ArchiveRecord>> {
-        for object in self.list_objects_after(log.get_closed_end().lsn).await?.into_iter().rev() {
+        for object in self.list_objects_after(min_lsn).await?.into_iter().rev() {
             let path = self.get_path(&object);
             match self.build_continuation(log, current, object).await {
                 Err(error) if !error.is_retryable() => tracing::warn!(%path, %error, "skipping an archive object"),
@@ -54,6 +56,17 @@ impl Archive {
             }
         }
         Ok(None)
+    }
+
+    /// Tells whether `chunk`, which holds the byte at the end of `record`, has other bytes before it than the archive.
+    pub async fn contradicts_chunk(&self, record: &ArchiveRecord, chunk: &Chunk) -> Result<bool> {
+        let end_lsn = record.end.get_lsn();
+        if chunk.start_lsn >= end_lsn {
+            return Ok(false);
+        }
+        let last_wal = self.load_frame(&self.find_last_block(record, end_lsn).await?.extent).await?;
+        let chunk_bytes = &chunk.bytes[..(end_lsn - chunk.start_lsn) as usize];
+        Ok(chunk_bytes.iter().rev().zip(last_wal.iter().rev()).any(|(left, right)| left != right))
     }
 
     async fn build_continuation(
@@ -73,7 +86,15 @@ impl Archive {
         record.end = Target::Lsn(object.object_end).find_cursor(last_block.start, segment_size, &last_wal)?;
 
         // An upload can have overlapped an earlier forced recovery, which discarded its WAL.
-        let log_end = log.get_closed_cursor();
+        let mut log_end = log.get_closed_cursor();
+        if log_end.get_lsn() > object.object_end {
+            log_end = current.map(|current| current.end).unwrap_or_default();
+            if !log.incarnation.is_first()
+                && (log_end.get_lsn()..object.object_end).contains(&log.incarnation.start_lsn)
+            {
+                return Err(Error::corruption("it may hold WAL that a forced recovery has discarded"));
+            }
+        }
         if log_end.get_lsn() > log.start.lsn {
             let cursor = self.find_cursor(&record, segment_size, Target::Lsn(log_end.get_lsn())).await?;
             if (cursor.get_lsn(), cursor.last_completion) != (log_end.get_lsn(), log_end.last_completion) {

@@ -20,16 +20,28 @@ const WRITE_INTERVAL: Duration = Duration::from_millis(10);
 /// Bounds those that it lacks after a power loss.
 const SYNC_INTERVAL: Duration = Duration::from_secs(1);
 
-/// The tag (`u32`), the LSN (`u64`) and their CRC-32C, little-endian.
-fn encode_commit(tag: WriterTag, lsn: Lsn) -> Vec<u8> {
-    let payload = [&tag.0.to_le_bytes()[..], &lsn.0.to_le_bytes()].concat();
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct SavedCommit {
+    pub tag: WriterTag,
+    pub lsn: Lsn,
+    /// A later incarnation of the log can have discarded the commit.
+    pub incarnation_number: u32,
+}
+
+/// The tag (`u32`), the LSN (`u64`), the incarnation (`u32`) and their CRC-32C, little-endian.
+fn encode_commit(SavedCommit { tag, lsn, incarnation_number }: SavedCommit) -> Vec<u8> {
+    let payload = [&tag.0.to_le_bytes()[..], &lsn.0.to_le_bytes(), &incarnation_number.to_le_bytes()].concat();
     [&payload[..], &compute_crc32c(&payload).to_le_bytes()].concat()
 }
 
-fn decode_commit(bytes: &[u8]) -> Option<(WriterTag, Lsn)> {
-    let (tag, rest) = bytes.split_first_chunk()?;
-    let (tag, lsn) = (WriterTag(u32::from_le_bytes(*tag)), Lsn(u64::from_le_bytes(*rest.first_chunk()?)));
-    (encode_commit(tag, lsn) == bytes).then_some((tag, lsn))
+/// Release 0.2.0 omitted the incarnation, so its commits count only in the first.
+fn decode_commit(bytes: &[u8]) -> Option<SavedCommit> {
+    let (payload, checksum) = bytes.split_last_chunk()?;
+    let (tag, rest) = payload.split_first_chunk()?;
+    let (lsn, rest) = rest.split_first_chunk()?;
+    let incarnation_number = if rest.is_empty() { 0 } else { u32::from_le_bytes(rest.try_into().ok()?) };
+    let (tag, lsn) = (WriterTag(u32::from_le_bytes(*tag)), Lsn(u64::from_le_bytes(*lsn)));
+    (compute_crc32c(payload).to_le_bytes() == *checksum).then_some(SavedCommit { tag, lsn, incarnation_number })
 }
 
 /// One file for each branch, named by its identifier.
@@ -48,10 +60,15 @@ impl CommitFiles {
     }
 
     /// It blocks.
+    pub fn load_commit(&self, branch: BranchId) -> Option<SavedCommit> {
+        decode_commit(&std::fs::read(self.get_path(branch)).ok()?)
+    }
+
+    /// It blocks.
     pub fn load_commits(&self) -> Vec<(BranchId, WriterTag, Lsn)> {
         let load_commit = |entry: std::fs::DirEntry| {
             let branch = entry.file_name().to_str()?.parse().ok()?;
-            decode_commit(&std::fs::read(entry.path()).ok()?).map(|(tag, lsn)| (branch, tag, lsn))
+            self.load_commit(branch).map(|commit| (branch, commit.tag, commit.lsn))
         };
         std::fs::read_dir(&self.directory).into_iter().flatten().flatten().filter_map(load_commit).collect()
     }
@@ -61,10 +78,10 @@ impl CommitFiles {
         tokio::task::spawn_blocking(move || std::fs::remove_file(path).ok());
     }
 
-    fn write_commit(&self, branch: BranchId, tag: WriterTag, lsn: Lsn) -> Result<()> {
+    fn write_commit(&self, branch: BranchId, commit: SavedCommit) -> Result<()> {
         let open_file = || File::options().write(true).create(true).truncate(false).open(self.get_path(branch));
         let file = open_file().or_else(|_| std::fs::create_dir(&self.directory).and_then(|()| open_file()))?;
-        Ok(file.write_all_at(&encode_commit(tag, lsn), 0)?)
+        Ok(file.write_all_at(&encode_commit(commit), 0)?)
     }
 
     fn sync_commit(&self, branch: BranchId) -> Result<()> {
@@ -73,14 +90,22 @@ impl CommitFiles {
     }
 
     /// Returns once the sender of `commits` is dropped and its last value is saved. A slow sync delays no write.
-    pub async fn save_commits(self, branch: BranchId, tag: WriterTag, mut commits: watch::Receiver<Lsn>) {
+    pub async fn save_commits(
+        self,
+        branch: BranchId,
+        tag: WriterTag,
+        incarnation_number: u32,
+        mut commits: watch::Receiver<Lsn>,
+    ) {
         let (write_sender, mut writes) = watch::channel(());
         let files = &self;
         let write_commits = async move {
             let mut has_failed = false;
             while commits.changed().await.is_ok() {
                 let (files, lsn) = (files.clone(), *commits.borrow_and_update());
-                match run_blocking(move || files.write_commit(branch, tag, lsn)).await {
+                match run_blocking(move || files.write_commit(branch, SavedCommit { tag, lsn, incarnation_number }))
+                    .await
+                {
                     Ok(()) => write_sender.send_replace(()),
                     Err(_) if std::mem::replace(&mut has_failed, true) => {}
                     Err(error) => tracing::warn!(%branch, %error, "cannot save the committed position"),
@@ -103,8 +128,11 @@ impl CommitFiles {
 
 #[test]
 fn damaged_file_is_no_evidence() {
-    let bytes = encode_commit(WriterTag(7), Lsn(1 << 40));
-    assert_eq!(decode_commit(&bytes), Some((WriterTag(7), Lsn(1 << 40))));
+    let commit = SavedCommit { tag: WriterTag(7), lsn: Lsn(1 << 40), incarnation_number: 2 };
+    let bytes = encode_commit(commit);
+    assert_eq!(decode_commit(&bytes), Some(commit));
+    let earlier_format = [&bytes[..12], &compute_crc32c(&bytes[..12]).to_le_bytes()].concat();
+    assert_eq!(decode_commit(&earlier_format), Some(SavedCommit { incarnation_number: 0, ..commit }));
     for index in 0..bytes.len() {
         let mut damaged = bytes.clone();
         damaged[index] ^= 1;

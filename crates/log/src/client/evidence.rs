@@ -36,6 +36,14 @@ pub struct GetWriterCommit {
 }
 branchline_rpc::define_call!(GetWriterCommit => WriterStatus);
 
+/// Served by compute agents. The reply is the last commit of any of the node's writers since that incarnation began.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct GetSavedCommit {
+    branch: BranchId,
+    incarnation_number: u32,
+}
+branchline_rpc::define_call!(GetSavedCommit => Lsn);
+
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct WriterStatus {
     commit_lsn: Lsn,
@@ -95,10 +103,11 @@ impl LogClient {
     /// Returns the observer that the writer must report to.
     pub(crate) fn register_writer(
         &self,
-        branch: BranchId,
+        log: &LogRecord,
         tag: WriterTag,
         observer: Arc<dyn WriterObserver>,
     ) -> Arc<dyn WriterObserver> {
+        let branch = log.branch;
         let progress = Arc::new(WriterProgress { observer: Some(Arc::downgrade(&observer)), ..Default::default() });
         let mut writers = self.0.local_writers.lock();
         // Purged branches are removed only before the table grows, which costs constant time on average.
@@ -112,7 +121,7 @@ impl LogClient {
         }
         writers.insert(branch, (tag, progress.clone()));
         let (unsaved_commit, commits) = watch::channel(Lsn::ZERO);
-        tokio::spawn(self.0.commit_files.clone().save_commits(branch, tag, commits));
+        tokio::spawn(self.0.commit_files.clone().save_commits(branch, tag, log.incarnation.number, commits));
         Arc::new(CommitTracker { observer, progress, unsaved_commit })
     }
 
@@ -137,6 +146,47 @@ impl LogClient {
                 .is_some_and(|observer| observer.is_quiescent()),
             has_lease: BootTime::now() < BootTime(progress.lease_expiry.load(Ordering::Acquire)),
         })
+    }
+
+    pub async fn load_saved_commit(&self, request: &GetSavedCommit) -> Result<Lsn> {
+        let (files, branch) = (self.0.commit_files.clone(), request.branch);
+        let commit = run_blocking(move || Ok(files.load_commit(branch))).await?;
+        Ok(commit
+            .filter(|commit| commit.incarnation_number >= request.incarnation_number)
+            .map_or(Lsn::ZERO, |commit| commit.lsn))
+    }
+
+    /// Asks every agent after a restore, because the writer of an epoch that the backup lacks can have been on any.
+    pub(super) async fn collect_saved_commits(&self, log: &LogRecord) -> Vec<CommitEvidence> {
+        let deadline = *self.0.first_recovery_time.get_or_init(Instant::now) + AGENT_START_TIMEOUT;
+        let request = &GetSavedCommit { branch: log.branch, incarnation_number: log.incarnation.number };
+        let build_evidence =
+            |node: &NodeName, lsn| CommitEvidence { lsn, source: format!("the last writer on {node}") };
+        let mut agents = self.get_nodes().list_records(&());
+        agents.retain(|node| node.role == NodeRole::ComputeAgent);
+        let calls = agents.iter().map(|node| async move {
+            loop {
+                // An agent that has started again can have another address.
+                let node = self.get_nodes().get_record(&node.name)?;
+                match self.get_context().rpc.send_call(&node.control_address, request, AGENT_TIMEOUT).await {
+                    Ok(lsn) => return Some(build_evidence(&node.name, lsn)),
+                    Err(error) if !error.is_retryable() || Instant::now() >= deadline => return None,
+                    Err(_) => sleep(AGENT_RETRY_DELAY).await,
+                }
+            }
+        });
+        let local_lsn = self.load_saved_commit(request).await.ok();
+        let local_commit = local_lsn.map(|lsn| build_evidence(&self.get_context().name, lsn));
+        join_all(calls).await.into_iter().flatten().chain(local_commit).collect()
+    }
+
+    /// Returns the last commit that the writer of `epoch` has reported to its host.
+    pub(crate) async fn find_writer_commit(&self, branch: BranchId, epoch: &Epoch) -> Lsn {
+        self.ask_compute_agents(branch, epoch)
+            .await
+            .iter()
+            .map(|(_, writer)| writer.commit_lsn)
+            .fold(Lsn::ZERO, Lsn::max)
     }
 
     fn list_reachable_nodes(&self, role: NodeRole) -> Vec<NodeRecord> {

@@ -95,7 +95,11 @@ impl LogClient {
 
     /// Returns `log` with every epoch closed, up to the first byte that neither a replica nor `archive` covers. After a
     /// restore of the metadata, it can replace `archive` by a longer one.
-    async fn close_at_first_gap(&self, log: &LogRecord, archive: &mut Option<ArchiveRecord>) -> Result<LogRecord> {
+    async fn close_at_first_gap(
+        &self,
+        log: &Versioned<LogRecord>,
+        archive: &mut Option<ArchiveRecord>,
+    ) -> Result<LogRecord> {
         let archived = archive.as_ref().map(|archive| archive.end).unwrap_or_default();
         let create_recoverer = |epoch| Recoverer { archived, ..self.create_recoverer(log.branch, epoch) };
         if let Some(epoch) = log.get_open_epoch() {
@@ -103,7 +107,7 @@ impl LogClient {
             // The replicas that did not answer may have granted a lease until now.
             tokio::time::sleep(GRANTED_LEASE_DURATION).await;
         }
-        let mut closed = log.clone();
+        let mut closed = log.value.clone();
         for (index, epoch) in log.epochs.iter().enumerate() {
             if let Some(end_lsn) = epoch.end.map(|end| end.get_lsn())
                 && (end_lsn <= archived.get_lsn()
@@ -134,7 +138,10 @@ impl LogClient {
         let (branch, metadata) = (log.branch, self.get_metadata());
         // Silence is taken as a lost disk, so this node itself must not be cut off.
         self.get_cluster_time().await.add_context(|| "a recovery needs two running log servers")?;
-        let mut closed = self.close_at_first_gap(log, &mut archive).await?;
+        let mut closed = match self.close_at_first_gap(log, &mut archive).await {
+            Err(_) if !self.is_log_unchanged(log).await? => return Ok(None),
+            result => result?,
+        };
         let end = closed.get_closed_end();
         closed.incarnation = Incarnation { number: log.incarnation.number + 1, start_lsn: end.lsn };
         let current_archive = metadata.get_record::<ArchiveRecord>(&branch).await?;

@@ -6,19 +6,23 @@
 //!   and the first of them starts where the previous writer's WAL ends. Any later WAL of that writer is void.
 //! - A writer's further epochs, recorded or not, continue one byte string. So the longest holds all of its commits.
 //!
-//! An empty disk lists no epochs, but archive objects after the recovered end prove that some are lost.
+//! A journal can have recycled WAL that only unrecorded archive objects hold. Those are recorded first, and the recovery
+//! is repeated from their end. An empty disk lists no epochs, so objects after the end of all journals may mean that
+//! some are lost.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
 
 use branchline_metadata::records::*;
+use branchline_metadata::{Transaction, Versioned};
 use branchline_postgres_format::SegmentSize;
 use branchline_types::{BranchId, ComputeId, Error, Lsn, Result};
 use futures::future::join_all;
 
 use super::LogClient;
 use crate::protocol::QUORUM_SIZE;
-use crate::protocol::messages::{EpochKey, Inventory};
+use crate::protocol::messages::{EpochKey, Inventory, ReplicaAddress};
+use crate::protocol::recoverer::{Network, Recoverer};
 use crate::request::{ReplicaRequest, Request, Scan};
 use crate::scan::Target;
 
@@ -48,6 +52,16 @@ struct ClusterInventory {
 }
 
 impl ClusterInventory {
+    fn has_wal_after(&self, lsn: Lsn) -> bool {
+        self.epochs.values().any(|stored| stored.range.end > lsn)
+    }
+
+    /// Tells whether `restored` shows that no log server has lost its disk since the backup.
+    fn has_recorded_disks(&self, restored: &LogRecord) -> bool {
+        let replicas = restored.epochs.iter().flat_map(|epoch| &epoch.replicas);
+        self.servers.iter().all(|server| replicas.clone().any(|replica| replica.identity.disk == server.identity.disk))
+    }
+
     /// Returns `stored` as the next epoch of `log`, on at least a quorum of servers.
     fn build_epoch(&self, stored: &StoredEpoch, log: &LogRecord) -> Epoch {
         let other_servers = self.servers.iter().filter(|server| !stored.holders.contains(server));
@@ -120,11 +134,11 @@ impl LogClient {
     }
 
     /// Removes the WAL after the record boundary `end_lsn` from `log`, whose epochs are closed.
-    async fn truncate_log(&self, log: &mut LogRecord, end_lsn: Lsn) -> Result<()> {
+    async fn truncate_log(&self, log: &mut LogRecord, end_lsn: Lsn, archived: LogCursor) -> Result<()> {
         log.epochs.retain(|epoch| epoch.start.get_lsn() <= end_lsn);
         let old_end_lsn = log.get_closed_end().lsn;
         let Some(epoch) = log.epochs.last_mut().filter(|_| old_end_lsn > end_lsn) else { return Ok(()) };
-        let start = epoch.start.select_later(self.get_archived_cursor(log.branch));
+        let start = epoch.start.select_later(archived);
         let scan = Scan { start, end: Some(old_end_lsn), segment_size: SegmentSize::new(log.wal_segment_bytes)? };
         let request = ReplicaRequest::FindCursor(scan, Target::Lsn(end_lsn));
         let end = self.ask_replicas::<Option<LogCursor>>(log.branch, epoch, request).await?;
@@ -133,22 +147,85 @@ impl LogClient {
         Ok(())
     }
 
+    /// Tells whether `stored` continues after the archive's end, with other WAL before it. Then a later writer has
+    /// replaced that WAL, and the journals have recycled its first chunks.
+    async fn is_replaced_tail(&self, stored: &StoredEpoch, record: Option<&ArchiveRecord>) -> Result<bool> {
+        let Some(record) = record.filter(|record| stored.range.contains(&record.end.get_lsn())) else {
+            return Ok(false);
+        };
+        let address = ReplicaAddress { epoch: stored.key, base_lsn: record.end.get_lsn(), process: UNKNOWN_IDENTITY };
+        for holder in &stored.holders {
+            if let Some(chunk) = self.0.pool.read_chunks(&holder.node, address, address.base_lsn).await?.first() {
+                return match self.open_archive(record.branch).contradicts_chunk(record, chunk).await {
+                    // A lost object must not stop the branch.
+                    Err(error) if !error.is_retryable() => Ok(false),
+                    result => result,
+                };
+            }
+        }
+        Ok(false)
+    }
+
+    /// Records the archive objects that the backup lacks, unless the log may have continued after them on lost disks.
+    /// Returns `Unavailable` if it did, because the recovery of `log` must then be repeated.
+    ///
+    /// No log server archives a log that may lack epochs, so none can delete these objects.
+    async fn record_continuation(
+        &self,
+        restored: &Versioned<LogRecord>,
+        log: &LogRecord,
+        current: Option<&Versioned<ArchiveRecord>>,
+        is_continued: impl Fn(Lsn) -> bool,
+    ) -> Result<()> {
+        let (archive, record) = (self.open_archive(log.branch), current.map(|current| &current.value));
+        let archived_lsn = record.map_or(log.start.lsn, |record| record.end.get_lsn());
+        let last_object = archive.list_objects_after(archived_lsn).await?.pop();
+        if !last_object.is_some_and(|object| is_continued(object.object_end)) {
+            return Ok(());
+        }
+        // The recovered end can be in a replaced tail, so only the backup's closed epochs are compared.
+        let Some(longer) = archive.find_continuation(restored, record, archived_lsn).await? else { return Ok(()) };
+        // The rewrite of the log invalidates concurrent recoveries.
+        let transaction = Transaction::new().require_unchanged(restored).require_current(&log.branch, current);
+        self.get_metadata().commit_transaction(transaction.put_record(&restored.value).put_record(&longer)).await?;
+        Err(Error::unavailable(format!("the archive of branch {} was being recovered after a restore", log.branch)))
+    }
+
     /// Appends the missed epochs to `log`, which is the backup's record `restored` with its open epoch closed.
     pub(super) async fn append_missed_epochs(
         &self,
-        restored: &LogRecord,
+        restored: &Versioned<LogRecord>,
         log: &mut LogRecord,
-        mut mode: RecoveryMode<'_>,
+        mode: RecoveryMode<'_>,
     ) -> Result<()> {
         let branch = log.branch;
+        let is_safe = matches!(mode, RecoveryMode::Safe);
         let inventory = self.load_inventory(branch, &mode).await?;
-        let archive = self.open_archive(branch);
-        let later_epochs: Vec<_> =
-            inventory.epochs.values().filter(|stored| stored.key.number >= restored.get_next_number()).collect();
-        let final_lsn = restored.get_closed_end().lsn.max(self.get_archived_cursor(branch).get_lsn());
+        let record = self.get_metadata().get_record::<ArchiveRecord>(&branch).await?;
+        let archived = record.as_ref().map(|record| record.end).unwrap_or_default();
         let mut known_tags: Vec<_> = log.epochs.iter().map(|epoch| WriterTag::from_nonce(epoch.nonce)).collect();
         let mut current_tag = restored.get_open_epoch().map(|epoch| WriterTag::from_nonce(epoch.nonce));
-        let groups: Vec<_> = later_epochs.chunk_by(|left, right| left.key.number == right.key.number).collect();
+        let open_epoch =
+            restored.get_open_epoch().and_then(|epoch| inventory.epochs.get(&EpochKey::new(branch, epoch)));
+        if let Some(stored) = open_epoch
+            && self.is_replaced_tail(stored, record.as_deref()).await?
+        {
+            skip_archived_wal(log, archived, &inventory);
+            current_tag = None;
+        } else if archived.get_lsn() > log.get_closed_end().lsn {
+            skip_archived_wal(log, archived, &inventory);
+        }
+        let later_epochs: Vec<_> =
+            inventory.epochs.values().filter(|stored| stored.key.number >= restored.get_next_number()).collect();
+        let mut unarchived_epochs = Vec::new();
+        for &stored in later_epochs.iter().filter(|stored| stored.range.end > archived.get_lsn()) {
+            if !self.is_replaced_tail(stored, record.as_deref()).await? {
+                unarchived_epochs.push(stored);
+            }
+        }
+        let final_lsn = restored.get_closed_end().lsn;
+        let groups: Vec<_> = unarchived_epochs.chunk_by(|left, right| left.key.number == right.key.number).collect();
+        let mut gap = None;
         for proposals in groups {
             let is_new_writer =
                 |stored: &StoredEpoch| !known_tags.contains(&stored.get_tag()) && stored.range.start >= final_lsn;
@@ -161,48 +238,47 @@ impl LogClient {
             let number = stored.key.number;
             let start_lsn = stored.range.start;
             let end_lsn = log.get_closed_end().lsn;
-            match &mut mode {
-                RecoveryMode::Safe if has_rival => {
-                    return Err(build_recovery_error(branch, format!("two writers have an epoch {number}")));
-                }
-                RecoveryMode::Safe if start_lsn > end_lsn => {
-                    return Err(build_recovery_error(branch, format!("no server has the WAL {end_lsn}..{start_lsn}")));
-                }
-                RecoveryMode::AcceptDataLoss { archive: record } if start_lsn > end_lsn => {
-                    let continuation = archive.find_continuation(log, record.as_ref()).await?;
-                    let Some(longer) = continuation.filter(|longer| longer.end.get_lsn() >= start_lsn) else { break };
-                    let mut start = longer.end;
-                    if start.get_lsn() > start_lsn {
-                        let segment_size = SegmentSize::new(log.wal_segment_bytes)?;
-                        start = archive.find_cursor(&longer, segment_size, Target::Lsn(start_lsn)).await?;
-                    }
-                    if start.get_lsn() != start_lsn {
-                        break;
-                    }
-                    skip_archived_wal(log, start, &inventory);
-                    **record = Some(longer);
-                }
-                _ => {}
+            if is_safe && has_rival {
+                return Err(build_recovery_error(branch, format!("two writers have an epoch {number}")));
+            }
+            if start_lsn > end_lsn {
+                gap = Some(format!("no server has the WAL {end_lsn}..{start_lsn}"));
+                break;
             }
             if is_new_writer(stored) {
-                self.truncate_log(log, start_lsn).await?;
+                if start_lsn < archived.get_lsn() {
+                    skip_archived_wal(log, archived, &inventory);
+                } else {
+                    // If the epoch's first chunks were recycled, `start_lsn` can be inside a record.
+                    if let Err(error) = self.truncate_log(log, start_lsn, archived).await {
+                        self.record_continuation(restored, log, record.as_ref(), |lsn| inventory.has_wal_after(lsn))
+                            .await?;
+                        return Err(error);
+                    }
+                }
                 known_tags.push(*current_tag.insert(stored.get_tag()));
             }
             let epoch = inventory.build_epoch(stored, log);
-            let end = self.create_recoverer(branch, &epoch).recover_epoch().await?;
+            let end = Recoverer { archived, ..self.create_recoverer(branch, &epoch) }.recover_epoch().await?;
             tracing::info!(%branch, %number, end = %end.get_lsn(), "recovered an epoch that the metadata backup missed");
             log.epochs.push(Epoch { end: Some(end), ..epoch });
         }
         let end_lsn = log.get_closed_end().lsn;
+        let is_continued =
+            |lsn| lsn <= end_lsn || inventory.has_wal_after(lsn) || (is_safe && inventory.has_recorded_disks(restored));
+        self.record_continuation(restored, log, record.as_ref(), is_continued).await?;
+        let archive = self.open_archive(branch);
         match mode {
             RecoveryMode::Safe => {
-                if let Some(object) = archive.list_objects_after(end_lsn).await?.pop() {
-                    let cause = format!("only the object store has the WAL {end_lsn}..{}", object.object_end);
+                let last_object = archive.list_objects_after(end_lsn).await?.pop();
+                let cause = last_object
+                    .map(|object| format!("only the object store has the WAL {end_lsn}..{}", object.object_end));
+                if let Some(cause) = gap.or(cause) {
                     return Err(build_recovery_error(branch, cause));
                 }
             }
             RecoveryMode::AcceptDataLoss { archive: record } => {
-                if let Some(longer) = archive.find_continuation(log, record.as_ref()).await? {
+                if let Some(longer) = archive.find_continuation(log, record.as_ref(), end_lsn).await? {
                     *record = Some(longer);
                 }
                 if let Some(record) = record.as_ref().filter(|record| record.end.get_lsn() > end_lsn) {
@@ -215,7 +291,7 @@ impl LogClient {
             let epoch = inventory.build_epoch(stored, log);
             log.epochs.push(Epoch { nonce: rand::random(), end: Some(epoch.start), ..epoch });
         }
-        log.may_lack_epochs = false;
+        (log.may_lack_epochs, log.missing_commit) = (false, None);
         Ok(())
     }
 }

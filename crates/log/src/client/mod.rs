@@ -27,7 +27,7 @@ use branchline_metadata::records::{ArchiveRecord, Epoch, Incarnation, LogCursor,
 use branchline_metadata::{Metadata, TableCache, Versioned, pins};
 use branchline_node::NodeContext;
 use branchline_types::{BranchId, Error, Lsn, NodeName, Result, Timestamp};
-pub use evidence::GetWriterCommit;
+pub use evidence::{GetSavedCommit, GetWriterCommit};
 pub use fetch_pace::FetchPace;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
@@ -94,6 +94,8 @@ struct Shared {
     is_test_branch: OnceLock<Box<dyn Fn(BranchId) -> bool + Send + Sync>>,
     writer_threads: WriterThreads,
     min_rebalance_delay: OnceLock<Duration>,
+    /// When all log servers first answered a search for the epochs that a restored backup lacks.
+    first_recovery_time: OnceLock<Instant>,
 }
 
 /// Create one for each process. Clones share caches and connections.
@@ -121,6 +123,7 @@ impl LogClient {
             is_test_branch: OnceLock::new(),
             writer_threads: Default::default(),
             min_rebalance_delay: OnceLock::new(),
+            first_recovery_time: OnceLock::new(),
         })))
     }
 

@@ -27,7 +27,12 @@ impl LogClient {
         let mut uptime = Duration::ZERO;
         if let Some(epoch) = log.get_open_epoch() {
             let describe_epoch = || format!("recovering epoch {} of branch {}", epoch.number, log.branch);
-            let recoverer = self.create_recoverer(log.branch, epoch);
+            let mut recoverer = self.create_recoverer(log.branch, epoch);
+            if log.may_lack_epochs {
+                // The journals can have a gap before the archive's end, so the cache's lower bound does not suffice.
+                recoverer.archived =
+                    self.load_records(log.branch).await?.1.map(|archive| archive.end).unwrap_or_default();
+            }
             let survey = recoverer.survey_replicas(true).await;
             survey.check_quorum().add_context(describe_epoch)?;
             uptime = survey.get_longest_uptime();
@@ -38,6 +43,9 @@ impl LogClient {
         }
         if log.may_lack_epochs {
             self.append_missed_epochs(log, &mut recovered, RecoveryMode::Safe).await?;
+            let mut evidence = self.collect_saved_commits(log).await;
+            evidence.extend(log.missing_commit.clone());
+            self.check_recovered_end(log, recovered.get_closed_end().lsn, evidence).await?;
         }
         if let Some((epoch, announced_commit)) = log.get_open_epoch().zip(announced_commit) {
             let mut evidence = self.collect_evidence(log.branch, epoch, uptime).await?;

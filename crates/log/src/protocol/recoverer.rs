@@ -58,7 +58,11 @@ impl<N: Network> Recoverer<'_, N> {
     async fn extend_survey(&self, survey: &mut Survey, should_seal: bool, is_sufficient: fn(&Survey) -> bool) {
         let mut calls = FuturesUnordered::new();
         for (index, replica) in self.epoch.replicas.iter().enumerate().filter(|(index, _)| !survey.has_status(*index)) {
-            let address = ReplicaAddress::new(self.branch, self.epoch, index);
+            let mut address = ReplicaAddress::new(self.branch, self.epoch, index);
+            if should_seal {
+                // After a restore of etcd, a replica can have a gap that it does not yet know to be archived.
+                address.base_lsn = survey.get_base_lsn();
+            }
             calls.push(self.network.get_status(&replica.node, address, should_seal).map(move |result| (index, result)));
         }
         while !is_sufficient(survey)

@@ -91,6 +91,10 @@ impl<L> Replica<L> {
         self.write_error = Some(error);
     }
 
+    pub fn raise_commit_lsn(&mut self, commit_lsn: Lsn) {
+        self.commit_lsn = self.commit_lsn.max(commit_lsn);
+    }
+
     /// Returns the record boundary up to which this copy serves readers. `recorded_end` is the epoch's end in etcd.
     pub fn get_readable_lsn(&self, recorded_end: Option<Lsn>) -> Lsn {
         recorded_end.unwrap_or(self.commit_lsn).min(self.cursor.get_lsn())
@@ -165,11 +169,16 @@ impl<L> BranchReplicas<L> {
         Inventory { identity: self.process.identity, epochs: epochs.collect() }
     }
 
-    /// Seals the epochs that `log` shows as closed, and drops those that nobody can need. `log` may be stale.
-    pub fn follow_log(&mut self, log: &LogRecord) {
+    /// Seals the epochs that `log` shows as closed. `log` may be stale.
+    pub fn seal_closed_epochs(&mut self, log: &LogRecord) {
         let first_unclosed = log.get_open_epoch().map_or(log.get_next_number(), |epoch| epoch.number);
         self.seal_epochs(EpochNumber(first_unclosed.0 - 1));
         self.recorded_epoch = log.get_open_epoch().map(|epoch| EpochKey::new(log.branch, epoch));
+    }
+
+    /// Like `seal_closed_epochs`, and drops the epochs that nobody can need.
+    pub fn follow_log(&mut self, log: &LogRecord) {
+        self.seal_closed_epochs(log);
         let trimmed_lsn = self.archived.get_lsn().max(log.start.lsn);
         self.replicas.retain(|key, _| match log.epochs.iter().find(|epoch| epoch.number >= key.number) {
             None => true,
@@ -226,7 +235,7 @@ impl<L> BranchReplicas<L> {
     /// First half of an append. Returns true if the caller must store the chunk and call [`Replica::insert_chunk`].
     pub fn admit_append(&mut self, append: &Append, now: BootTime) -> bool {
         let Ok(replica) = self.check_writer(&append.address) else { return false };
-        replica.commit_lsn = replica.commit_lsn.max(append.commit_lsn);
+        replica.raise_commit_lsn(append.commit_lsn);
         let is_new = append.chunk.as_ref().is_some_and(|chunk| chunk.get_end_lsn() > replica.durable_lsn);
         match append.lease {
             LeaseRequest::Keep => {}

@@ -6,6 +6,7 @@
 use std::collections::VecDeque;
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
 use branchline_metadata::records::{ArchiveExtent, ArchiveRecord, LogCursor, LogRecord};
 use branchline_metadata::{Metadata, Transaction, Versioned};
@@ -21,6 +22,7 @@ use crate::{LogClient, run_blocking};
 
 /// A backlog is archived in objects of this much WAL.
 const MAX_OBJECT_BYTES: u64 = 24 << 20;
+const RECORD_RETRY_DELAY: Duration = Duration::from_secs(1);
 const MAX_OBJECTS_PER_JOB: usize = 128;
 /// A job uploads one object at a time for each `BACKLOG_BYTES_PER_UPLOAD` of its backlog. A short backlog, such as a
 /// closed epoch leaves, must not take a link or a disk from the commits.
@@ -74,30 +76,56 @@ fn get_archived_lsn(log: &LogRecord, record: &Option<Versioned<ArchiveRecord>>) 
     record.as_ref().map_or(log.start.lsn, |record| record.end.get_lsn())
 }
 
+/// Makes one attempt to record `upload`, and returns `None` after a conflict. Otherwise it returns whether the archive
+/// may refer to the object, which an earlier attempt of unknown outcome can have caused if `has_sent_request`.
+async fn try_record_upload(
+    metadata: &Metadata,
+    log: &LogRecord,
+    upload: &Upload,
+    has_sent_request: &mut bool,
+) -> Result<Option<bool>> {
+    let (current_log, previous) = tokio::try_join!(
+        metadata.get_record::<LogRecord>(&log.branch),
+        metadata.get_record::<ArchiveRecord>(&log.branch)
+    )?;
+    let is_recorded = previous
+        .as_ref()
+        .is_some_and(|previous| previous.root == upload.root_extent || previous.end.get_lsn() > upload.end.get_lsn());
+    if *has_sent_request && is_recorded {
+        return Ok(Some(true));
+    }
+    let Some(current_log) = current_log.filter(|current| current.incarnation == log.incarnation) else {
+        return Ok(Some(false));
+    };
+    if get_archived_lsn(log, &previous) != upload.start_lsn {
+        return Ok(Some(false));
+    }
+    let deleted_below = previous.as_ref().map_or(Lsn::ZERO, |previous| previous.deleted_below);
+    let record = ArchiveRecord { branch: log.branch, end: upload.end, root: upload.root_extent.clone(), deleted_below };
+    let transaction = Transaction::new()
+        .require_unchanged(&current_log)
+        .require_current(&log.branch, previous.as_ref())
+        .put_record(&record);
+    *has_sent_request = true;
+    Ok(metadata.commit_transaction(transaction).await?.map(|_| true))
+}
+
 /// Makes an uploaded object the archive's last. Returns false if the archive does not end at the object's start, or
 /// if a purge or a forced recovery has discarded the WAL of `log`.
+///
+/// It waits for etcd, because each new job would store the same WAL again.
 async fn record_upload(metadata: &Metadata, log: &LogRecord, upload: &Upload) -> Result<bool> {
-    // A deletion of old WAL or a new epoch makes an attempt fail too, and does not invalidate the object.
+    let mut has_sent_request = false;
     loop {
-        let (current_log, previous) = tokio::try_join!(
-            metadata.get_record::<LogRecord>(&log.branch),
-            metadata.get_record::<ArchiveRecord>(&log.branch)
-        )?;
-        let Some(current_log) = current_log.filter(|current| current.incarnation == log.incarnation) else {
-            return Ok(false);
-        };
-        if get_archived_lsn(log, &previous) != upload.start_lsn {
-            return Ok(false);
-        }
-        let deleted_below = previous.as_ref().map_or(Lsn::ZERO, |previous| previous.deleted_below);
-        let record =
-            ArchiveRecord { branch: log.branch, end: upload.end, root: upload.root_extent.clone(), deleted_below };
-        let transaction = Transaction::new()
-            .require_unchanged(&current_log)
-            .require_current(&log.branch, previous.as_ref())
-            .put_record(&record);
-        if metadata.commit_transaction(transaction).await?.is_some() {
-            return Ok(true);
+        match try_record_upload(metadata, log, upload, &mut has_sent_request).await {
+            Ok(Some(is_recorded)) => return Ok(is_recorded),
+            // A deletion of old WAL or a new epoch does not invalidate the object.
+            Ok(None) => {}
+            Err(error) if error.is_retryable() => {
+                tracing::warn!(branch = %log.branch, %error, "cannot record archived WAL");
+                tokio::time::sleep(RECORD_RETRY_DELAY).await;
+            }
+            Err(error) => return Err(error),
         }
     }
 }

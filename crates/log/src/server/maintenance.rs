@@ -30,6 +30,7 @@ const BACKUP_ARCHIVER_DELAY: Duration = Duration::from_secs(3);
 const COPY_DELAY: Duration = Duration::from_millis(500);
 /// An epoch whose lease expired this long ago is closed, so that its last records are archived.
 const ABANDONED_EPOCH_TIMEOUT: Duration = Duration::from_secs(60);
+const COMMIT_SEARCH_INTERVAL: Duration = Duration::from_secs(5);
 /// A quiet branch's chunks keep whole segments in use. Once this fraction of the journal's limit is in use, or
 /// `MAX_PRESSURE_BYTES`, they are archived this many times sooner.
 const PRESSURE_DIVISOR: u64 = 16;
@@ -51,7 +52,7 @@ async fn repeat_journal_step<F: Future<Output = Result<()>>>(
 
 /// Waits until the journal uses its reserve, and returns by how many segments.
 ///
-/// Failing backups alone must not stop commits. A restore of an older backup detects the recycled WAL in the archive.
+/// Failing backups alone must not stop commits. A restore of an older backup finds the recycled WAL in the archive.
 async fn wait_for_excess_segments(store: &Arc<Store>) -> Result<usize> {
     loop {
         tokio::time::sleep(RETRY_DELAY).await;
@@ -69,10 +70,15 @@ pub async fn maintain_journal(context: &NodeContext, store: &Arc<Store>) -> Infa
         let store = store.clone();
         run_blocking(move || store.journal.preallocate_segments())
     };
+    let report_free_space = || async {
+        let store = store.clone();
+        let free_bytes = run_blocking(move || store.journal.measure_free_bytes()).await?;
+        context.health.set_journal_full(free_bytes < SEGMENT_BYTES);
+        Ok(())
+    };
     let recycle_segments = || async {
         let mut free_segments = store.journal.list_free_segments();
-        // The etcd of a cluster that was restored from a copy of the bucket lacks later branches, whose chunks look free.
-        if free_segments.is_empty() || !context.health.is_bucket_verified() {
+        if free_segments.is_empty() {
             return Ok(());
         }
         // A backup that lacks the record which freed a chunk, such as a later archive end, still needs that chunk.
@@ -88,6 +94,7 @@ pub async fn maintain_journal(context: &NodeContext, store: &Arc<Store>) -> Infa
     };
     tokio::select! {
         never = repeat_journal_step("preallocating journal segments", preallocate_segments) => never,
+        never = repeat_journal_step("measuring the journal's free space", report_free_space) => never,
         never = repeat_journal_step("recycling journal segments", recycle_segments) => never,
     }
 }
@@ -110,6 +117,7 @@ pub async fn maintain_branches(client: &LogClient, store: &Arc<Store>, config: C
                 config: config.clone(),
                 archive_permits: archive_permits.clone(),
                 checked_at: now,
+                commit_searched_at: now,
                 archived: LogCursor::default(),
                 trim_queue: VecDeque::new(),
                 waiting_since: None,
@@ -120,6 +128,7 @@ pub async fn maintain_branches(client: &LogClient, store: &Arc<Store>, config: C
             });
             maintainer.run_tick(now, archive_interval);
             maintainer.schedule_copying(store);
+            maintainer.schedule_commit_search(store, now);
             (id, maintainer)
         };
         maintainers = store.list_branches().into_iter().map(tick_branch).collect();
@@ -142,6 +151,7 @@ struct Maintainer {
     archive_permits: Arc<Semaphore>,
     /// When the open epoch was last checked for abandonment.
     checked_at: BootTime,
+    commit_searched_at: BootTime,
     archived: LogCursor,
     /// Archive ends, each with the time from which it may be trimmed to.
     trim_queue: VecDeque<(BootTime, LogCursor)>,
@@ -159,10 +169,11 @@ impl Maintainer {
         self.branch.decoded.clear_batches();
         self.job.take_if(|job| job.is_finished());
         let Some(log) = self.client.get_logs().get_record(&self.id) else {
-            return self.start_job(
-                "discarding a purged branch",
-                discard_if_purged(self.client.clone(), self.id, self.branch.clone()),
-            );
+            if self.may_discard_wal() {
+                let job = discard_if_purged(self.client.clone(), self.id, self.branch.clone());
+                self.start_job("discarding a purged branch", job);
+            }
+            return;
         };
         let archived = self.client.get_archived_cursor(self.id);
         if archived != self.archived {
@@ -172,6 +183,12 @@ impl Maintainer {
         self.release_replicas(&log, now);
         self.schedule_archiving(&log, now, archive_interval);
         self.close_abandoned_epoch(&log, now);
+    }
+
+    /// An old etcd, or one that was restored from a copy of the bucket, lacks later branches and epochs. So until both are
+    /// verified, only the chunks that an `ArchiveRecord` covers are released.
+    fn may_discard_wal(&self) -> bool {
+        self.client.get_context().health.is_bucket_verified()
     }
 
     /// Does nothing while another job of this branch runs.
@@ -192,7 +209,7 @@ impl Maintainer {
         while let Some((_, archived)) = self.trim_queue.pop_front_if(|(due_at, _)| now >= *due_at) {
             replicas.trim_replicas(archived);
         }
-        replicas.follow_log(log);
+        if self.may_discard_wal() { replicas.follow_log(log) } else { replicas.seal_closed_epochs(log) }
     }
 
     /// Returns this server's replica of `epoch`, and how many replicas act before it. Readers prefer the first replica,
@@ -205,7 +222,8 @@ impl Maintainer {
     fn schedule_archiving(&mut self, log: &Arc<Versioned<LogRecord>>, now: BootTime, interval: Duration) {
         self.unarchived_bytes = 0;
         let archived_lsn = self.archived.get_lsn().max(log.start.lsn);
-        let Some(epoch) = log.find_epoch(archived_lsn) else { return };
+        // The recovery of a restored log takes the unrecorded objects, which an archiver could delete.
+        let Some(epoch) = log.find_epoch(archived_lsn).filter(|_| !log.may_lack_epochs) else { return };
         let Some((address, rank)) = self.find_local_replica(epoch) else { return };
         let readable_lsn = self.branch.lock_replica(&address).get_readable_lsn(epoch.end.map(|end| end.get_lsn()));
         if readable_lsn <= archived_lsn {
@@ -254,6 +272,27 @@ impl Maintainer {
                 }
             }
         })));
+    }
+
+    /// A restarted server does not know which chunks of an open epoch are committed. The takeover that closes the epoch
+    /// needs disk space, which only archiving frees, so the server asks the writer's host.
+    fn schedule_commit_search(&mut self, store: &Store, now: BootTime) {
+        if now < self.commit_searched_at + COMMIT_SEARCH_INTERVAL {
+            return;
+        }
+        let Some(log) = self.client.get_logs().get_record(&self.id).filter(|_| self.job.is_none()) else { return };
+        self.commit_searched_at = now;
+        let Some(epoch) = log.get_open_epoch().filter(|_| !log.may_lack_epochs).cloned() else { return };
+        let Some((address, _)) = self.find_local_replica(&epoch) else { return };
+        if address.process != store.get_identity().process {
+            let (client, branch) = (self.client.clone(), self.branch.clone());
+            self.start_job("asking for the last commit", async move {
+                let commit_lsn = client.find_writer_commit(log.branch, &epoch).await;
+                branch.lock_replica(&address).raise_commit_lsn(commit_lsn);
+                branch.requested_archive_lsn.fetch_max(commit_lsn.0, Ordering::Relaxed);
+                Ok(())
+            });
+        }
     }
 
     fn close_abandoned_epoch(&mut self, log: &Arc<Versioned<LogRecord>>, now: BootTime) {

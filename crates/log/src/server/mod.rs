@@ -16,6 +16,7 @@ mod segment;
 mod store;
 #[cfg(test)]
 mod tests;
+mod unknown_writers;
 
 use std::sync::Arc;
 
@@ -80,6 +81,7 @@ pub async fn run_service(context: NodeContext, listeners: Listeners, config: Con
     let archives = client.get_archives().clone();
     let metrics = Arc::new(metrics::Metrics::register_in(&mut context.metrics.lock()));
     let store = Arc::new(run_blocking(move || store::Store::open(directory, max_bytes, archives, metrics)).await?);
+    unknown_writers::check_journal_writers(&client, &store).await?;
     tokio::select! {
         result = connection::accept_connections(listeners.data, store.clone(), context.clone()) => result,
         result = context.serve_control(listeners.control, axum::Router::new()) => result,

@@ -3,10 +3,10 @@
 use branchline_metadata::Transaction;
 use branchline_metadata::records::{ArchiveRecord, Epoch, LogCursor, LogRecord, WriterTag};
 use branchline_node::NodeContext;
-use branchline_types::{BranchId, LogPosition};
+use branchline_types::{BranchId, LogPosition, Timestamp};
 
 use super::cluster::{Cluster, build_eager_config, wait_until};
-use super::workload::TestWriter;
+use super::workload::{append_filler, create_encoder};
 use crate::LogClient;
 use crate::client::commit_files::CommitFiles;
 use crate::protocol::messages::{Chunk, ReplicaAddress};
@@ -22,15 +22,23 @@ async fn restore_log(cluster: &mut Cluster, log: &LogRecord) {
     cluster.context.metadata.commit_transaction(transaction).await.unwrap();
 }
 
-/// Stores the writer's next transaction on the first replica of `epoch` alone, so that it is not committed.
-async fn store_uncommitted_tail(cluster: &Cluster, branch: BranchId, epoch: &Epoch, mut writer: TestWriter) {
-    let start_lsn = writer.encoder.get_position().lsn;
-    writer.encode_transaction(5000);
-    let position = writer.encoder.get_position();
-    let bytes = bytes::Bytes::from(writer.encoder.take_bytes()).into();
-    let chunk = Chunk { start_lsn, cursor: LogCursor { position, last_completion: position }, bytes };
+/// Stores a transaction at `start` on the first replica of `epoch` alone, so that it is not committed. Returns its end
+/// and its WAL.
+async fn store_uncommitted_tail(
+    cluster: &Cluster,
+    branch: BranchId,
+    epoch: &Epoch,
+    start: LogPosition,
+) -> (LogPosition, Vec<u8>) {
+    let mut encoder = create_encoder(start);
+    append_filler(&mut encoder, 5000);
+    encoder.append_completion(100, true, Timestamp::now());
+    let (position, wal) = (encoder.get_position(), encoder.take_bytes());
+    let bytes = bytes::Bytes::from(wal.clone()).into();
+    let chunk = Chunk { start_lsn: start.lsn, cursor: LogCursor { position, last_completion: position }, bytes };
     let network = cluster.client.create_recoverer(branch, epoch).network;
     network.write_chunks(&epoch.replicas[0].node, ReplicaAddress::new(branch, epoch, 0), vec![chunk]).await.unwrap();
+    (position, wal)
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -50,7 +58,7 @@ async fn missed_epochs_are_recovered_without_the_tails_and_proposals_of_replaced
         if is_tail_in_proposal {
             (epoch.number, epoch.nonce) = (epoch.number.get_next(), WriterTag::from_nonce(epoch.nonce).build_nonce(1));
         }
-        store_uncommitted_tail(&cluster, branch, &epoch, first_writer).await;
+        store_uncommitted_tail(&cluster, branch, &epoch, end).await;
         for _ in 0..2 {
             let mut writer = cluster.open_writer(branch).await;
             end = writer.commit_transactions(2, 200).await;
@@ -115,6 +123,48 @@ async fn forced_recovery_takes_missed_epochs_from_the_archive() {
         assert_eq!(cluster.client.force_recovery(branch).await.unwrap(), end);
         wait_until(async || !cluster.client.get_incarnation(branch).is_first()).await;
         wal.extend(commit_and_archive(&cluster, branch, 300).await.1);
+        cluster.verify_wal(branch, &wal).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn restore_continues_after_recycled_wal_without_the_tail_of_a_replaced_writer() {
+    for (has_second_writer, is_tail_replaced) in [(false, false), (true, false), (true, true)] {
+        let mut cluster = Cluster::start_with(3, build_eager_config()).await;
+        let branch = cluster.create_branch().await;
+        let mut writer = cluster.open_writer(branch).await;
+        let backup = cluster.get_log(branch).await;
+        let first_end = writer.commit_transactions(3, 100).await;
+        writer.writer.close().await.unwrap();
+        wait_until(async || cluster.client.get_archived_cursor(branch).get_lsn() == first_end.lsn).await;
+        cluster.client.discard_retained_chunks();
+        let (mut end, mut wal) = (first_end, writer.wal);
+        if has_second_writer {
+            let (later_end, later_wal) = commit_and_archive(&cluster, branch, 200).await;
+            end = later_end;
+            wal.extend(later_wal);
+        }
+        for index in 0..3 {
+            cluster.stop_server(index).await;
+            cluster.list_segments(index).iter().try_for_each(std::fs::remove_file).unwrap();
+            cluster.start_server(index).await;
+        }
+        let log = if is_tail_replaced { backup.clone() } else { cluster.get_log(branch).await };
+        let start = if is_tail_replaced { first_end } else { end };
+        let epoch = log.epochs.last().unwrap();
+        let (network, address) =
+            (cluster.client.create_recoverer(branch, epoch).network, ReplicaAddress::new(branch, epoch, 0));
+        wait_until(async || network.get_status(&epoch.replicas[0].node, address, false).await.is_ok()).await;
+        let (tail_end, tail) = store_uncommitted_tail(&cluster, branch, epoch, start).await;
+        if !is_tail_replaced {
+            end = tail_end;
+            wal.extend(tail);
+        }
+
+        restore_and_restart(&mut cluster, &backup).await;
+        assert_eq!(cluster.client.get_head(branch).await.unwrap(), end);
+        wal.extend(commit_and_archive(&cluster, branch, 300).await.1);
+        assert!(cluster.client.get_incarnation(branch).is_first());
         cluster.verify_wal(branch, &wal).await;
     }
 }

@@ -66,7 +66,7 @@ impl Successor {
         let segment_size = SegmentSize::new(log.wal_segment_bytes)?;
         let protocol = WriterState::resume_epoch(branch, epoch, handover.epoch, segment_size, BootTime::now());
         let tag = WriterTag::from_nonce(epoch.nonce);
-        let observer = client.register_writer(branch, tag, observer);
+        let observer = client.register_writer(&log, tag, observer);
         let transport = StopOnDrop(Transport::start(thread, protocol, observer));
         transport.0.update_state(|state| links.into_values().for_each(|link| state.insert_link(link)));
         let compute = epoch.writer;

@@ -120,7 +120,7 @@ impl PreparedWriter {
 
         let protocol = WriterState::new(branch, start, SegmentSize::new(log.wal_segment_bytes)?);
         let tag = WriterTag(rand::random());
-        let observer = client.register_writer(branch, tag, observer);
+        let observer = client.register_writer(&log, tag, observer);
         let transport = StopOnDrop(Transport::start(thread, protocol, observer));
         let mut recorder = Recorder { client: client.clone(), compute, tag, log };
         // The request for the first lease travels while etcd records the epoch.

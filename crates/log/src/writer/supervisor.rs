@@ -4,8 +4,8 @@ use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use branchline_metadata::Versioned;
 use branchline_metadata::records::{EpochReplica, LogRecord, NodeRecord};
+use branchline_metadata::{Transaction, Versioned};
 use branchline_types::{BranchId, Error, NodeName, Result};
 use tokio::sync::{Mutex, watch};
 use tokio::time::{Instant, sleep};
@@ -173,6 +173,12 @@ impl Supervisor {
         }
         // While a proposal is undecided, commits need two quorums. Make none if etcd could not decide it.
         let log = self.client.get_metadata().get_required::<LogRecord>(&self.branch).await?;
+        if members.failed.is_empty() && members.silent.is_empty() {
+            // A full etcd answers reads, but refuses even a write whose conditions cannot hold.
+            let conditions =
+                Transaction::new().require_absent::<LogRecord>(&self.branch).require_present::<LogRecord>(&self.branch);
+            self.client.get_metadata().commit_transaction(conditions.put_record(&log.value)).await?;
+        }
         let mut recorder = self.recorder.lock().await;
         let stop_writer = |error: Error| transport.update_state(|state| state.protocol.record_failure(error));
         if log.revision > recorder.log.revision {

@@ -12,9 +12,9 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use branchline_metadata::records::{BucketLocationRecord, BucketTokenRecord, ClusterRecord, NodeRecord, NodeRole};
-use branchline_metadata::{Metadata, Transaction, Versioned};
+use branchline_metadata::{Metadata, Revision, Transaction, Versioned};
 use branchline_node::{HasObject, IsBucketVerified, NodeContext, has_object};
-use branchline_objects::{ClusterBucket, UploadCheck};
+use branchline_objects::UploadCheck;
 use branchline_types::{Error, ErrorKind, Result};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
@@ -25,7 +25,11 @@ use rand::seq::SliceRandom;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
+use super::Membership;
+use super::location::has_confirmed_backup;
+
 const DATABASES_PREFIX: &str = "databases/";
+const BACKUP_PREFIX: &str = "metadata/";
 const TOKEN_PREFIX: &str = "bucket-checks/";
 const RETRY_DELAY: Duration = Duration::from_millis(500);
 const TOKEN_CHECK_INTERVAL: Duration = Duration::from_secs(5);
@@ -41,6 +45,8 @@ struct TokenCheck {
     /// `ErrorKind::Refused` is evidence of a copy. It fails the write probes too, which reports the node's fault.
     verification: watch::Sender<Result<()>>,
     has_new_upload: AtomicBool,
+    /// The backup of an old etcd would replace the latest one, so nothing is stored until this has a value.
+    backup_revision: watch::Receiver<Option<Revision>>,
 }
 
 fn is_refusal<T>(result: &Result<T>) -> bool {
@@ -51,13 +57,14 @@ fn generate_token_path() -> String {
     format!("{TOKEN_PREFIX}{:032x}", rand::random::<u128>())
 }
 
-/// For the nodes whose objects allow the deletion of WAL. `context.objects` is the store of `bucket`.
-pub fn start_upload_check(bucket: &ClusterBucket, context: NodeContext) {
+/// For the nodes whose objects allow the deletion of WAL. `context.objects` is the store of `membership.bucket`.
+pub fn start_upload_check(membership: &Membership, context: NodeContext) {
     let check = Arc::new(TokenCheck {
         verification: watch::Sender::new(Err(Error::unavailable("the object store has not answered"))),
         has_new_upload: AtomicBool::new(false),
+        backup_revision: membership.backup_revision.subscribe(),
     });
-    bucket.set_upload_check(check.clone());
+    membership.bucket.set_upload_check(check.clone());
     context.health.set_bucket_verified(false);
     let is_unverified = Gauge::<i64>::default();
     is_unverified.set(1);
@@ -90,6 +97,9 @@ impl TokenMonitor {
     }
 
     async fn monitor_token(self) {
+        if self.check.backup_revision.clone().wait_for(Option::is_some).await.is_err() {
+            return;
+        }
         let mut next_path = generate_token_path();
         let mut known_path = loop {
             match verify_bucket(&self.context, &mut next_path).await {
@@ -136,6 +146,13 @@ pub async fn require_token(
         let Some(token) = record.as_ref().filter(|token| token.restore_count == cluster.restore_count) else {
             return Ok(record);
         };
+        // Release 204a753 named a WAL object or a layer, which cleanup deletes. A backup of that time replaces it.
+        if !token.path.starts_with(TOKEN_PREFIX)
+            && missing_path.as_ref() == Some(&token.path)
+            && has_confirmed_backup(metadata, objects, &cluster, token.revision).await?
+        {
+            return Ok(record);
+        }
         // A replaced token is deleted, so its absence counts only if etcd still names it afterwards.
         if missing_path.as_ref() == Some(&token.path) {
             return Err(Error::refused(format!(
@@ -266,6 +283,9 @@ async fn verify_bucket(context: &NodeContext, next_path: &mut String) -> Result<
 #[async_trait]
 impl UploadCheck for TokenCheck {
     async fn check_upload(&self, path: &Path) -> Result<()> {
+        if path.as_ref().starts_with(BACKUP_PREFIX) && self.backup_revision.borrow().is_none() {
+            return Err(Error::unavailable("etcd has not been compared with the latest metadata backup yet"));
+        }
         let is_database_object = path.as_ref().starts_with(DATABASES_PREFIX);
         if is_database_object {
             let mut verification = self.verification.subscribe();

@@ -57,6 +57,8 @@ pub struct DataDirectory {
     /// `None` until the directory's node has joined a cluster.
     pub cluster_id: Option<ClusterId>,
     pub position: Option<EtcdPosition>,
+    /// The file exists, but has no position. Its absence is an operator's consent to any restored etcd.
+    has_damaged_position: bool,
     secret_hash: String,
     verified_locations: String,
 }
@@ -76,14 +78,14 @@ impl DataDirectory {
             result.map_err(|_| Error::corruption(format!("{} does not hold a cluster ID", id_path.display())))
         };
         let cluster_id = read_optional_file(&id_path)?.map(parse_id).transpose()?;
-        // The file is not synced, so a power failure can leave it empty.
-        let position = read_optional_file(&path.join(POSITION_FILE_NAME))?.filter(|_| cluster_id.is_some());
-        let position = position.and_then(|bytes| serde_json::from_slice(&bytes).ok());
+        let contents = read_optional_file(&path.join(POSITION_FILE_NAME))?.filter(|_| cluster_id.is_some());
+        let position = contents.as_ref().and_then(|bytes| serde_json::from_slice(bytes).ok());
+        let has_damaged_position = contents.is_some() && position.is_none();
         let secret_hash = blake3::derive_key("branchline etcd position", cluster_secret.expose_value().as_bytes());
         let secret_hash = blake3::Hash::from(secret_hash).to_hex()[..16].to_owned();
         let verified_locations = read_optional_file(&path.join(LOCATIONS_FILE_NAME))?.unwrap_or_default();
         let verified_locations = String::from_utf8_lossy(&verified_locations).into_owned();
-        Ok(Self { path: path.into(), cluster_id, position, secret_hash, verified_locations })
+        Ok(Self { path: path.into(), cluster_id, position, has_damaged_position, secret_hash, verified_locations })
     }
 
     fn has_verified_location(&self, location: &BucketLocationRecord) -> bool {
@@ -92,18 +94,24 @@ impl DataDirectory {
 
     /// Refuses a cluster that was restored from a copy of this one's bucket. It has the same ID, and a log server would
     /// discard the WAL that its etcd does not name.
-    pub fn check_restored_cluster(&self, cluster: &ClusterRecord, location: &BucketLocationRecord) -> Result<()> {
-        let Some(position) = self.position.as_ref().filter(|position| !position.is_in_history_of(cluster)) else {
-            return Ok(());
-        };
-        let evidence = if position.secret_hash != self.secret_hash {
-            "cluster_secret has changed".into()
-        } else if position.has_later_backup_than(cluster) {
-            "its backup is older than one that this node's bucket had".into()
-        } else if !self.verified_locations.is_empty() && !self.has_verified_location(location) {
-            format!("this node has never used {location}")
-        } else {
-            return Ok(());
+    pub fn check_restored_cluster(
+        &self,
+        cluster: &ClusterRecord,
+        location: &BucketLocationRecord,
+        has_journal: bool,
+    ) -> Result<()> {
+        let evidence = match self.position.as_ref().filter(|position| !position.is_in_history_of(cluster)) {
+            None if has_journal && self.has_damaged_position && cluster.restore_count > 0 => {
+                format!("{POSITION_FILE_NAME} is damaged")
+            }
+            Some(position) if position.secret_hash != self.secret_hash => "cluster_secret has changed".into(),
+            Some(position) if position.has_later_backup_than(cluster) => {
+                "its backup is older than one that this node's bucket had".into()
+            }
+            Some(_) if !self.verified_locations.is_empty() && !self.has_verified_location(location) => {
+                format!("this node has never used {location}")
+            }
+            _ => return Ok(()),
         };
         Err(Error::refused(format!(
             "etcd has been restored since this node last ran, and {evidence}, so it may belong to a copy of the node's \
@@ -129,7 +137,7 @@ impl DataDirectory {
         Ok(())
     }
 
-    /// Never syncs, because that would delay a log server's commits, and an older position is still true.
+    /// Syncs only the first position, because that delays a log server's commits, and an older position is still true.
     pub async fn record_positions(
         self,
         cluster: ClusterRecord,
@@ -139,6 +147,7 @@ impl DataDirectory {
         let ClusterRecord { restore_count, restore_nonce, .. } = cluster;
         let get_backup_revision = || Some(confirmations.as_ref()?.get_record(&())?.included_revision);
         let mut has_failed = false;
+        let mut should_sync = true;
         loop {
             let HistoryPosition { period, revision } = *positions.borrow_and_update();
             let secret_hash = self.secret_hash.clone();
@@ -148,10 +157,16 @@ impl DataDirectory {
             let json = serde_json::to_string(&position).expect("a position serializes as JSON");
             let path = self.path.join(POSITION_FILE_NAME);
             let write_file = move || {
-                let file = std::fs::File::options().write(true).create(true).truncate(false).open(path)?;
-                file.write_all_at(format!("{json:POSITION_FILE_BYTES$}\n").as_bytes(), 0)
+                let file = std::fs::File::options().write(true).create(true).truncate(false).open(&path)?;
+                file.write_all_at(format!("{json:POSITION_FILE_BYTES$}\n").as_bytes(), 0)?;
+                if should_sync {
+                    file.sync_all()?;
+                    std::fs::File::open(path.parent().expect("the file is in a directory"))?.sync_all()?;
+                }
+                std::io::Result::Ok(())
             };
             let Ok(result) = tokio::task::spawn_blocking(write_file).await else { return };
+            should_sync &= result.is_err();
             if let (Err(error), false) = (&result, std::mem::replace(&mut has_failed, result.is_err())) {
                 tracing::warn!(%error, directory = %self.path.display(), "cannot write {POSITION_FILE_NAME}");
             }

@@ -3,12 +3,18 @@
 //! etcd records the location that a controller has used. Another location can be a second path to that bucket, a copy to
 //! which the whole cluster has moved, or a mistake. The metadata backups tell them apart.
 
+use std::collections::HashSet;
 use std::time::Duration;
 
-use branchline_metadata::records::{BackupConfirmationRecord, BucketLocationRecord, ClusterRecord};
+use branchline_log::format_archive_path;
+use branchline_metadata::records::{
+    ArchiveRecord, BackupConfirmationRecord, BucketLocationRecord, ClusterRecord, ManifestRecord,
+};
 use branchline_metadata::{Metadata, Revision, Transaction};
 use branchline_metadata_backup::find_latest_sequence;
+use branchline_node::has_object;
 use branchline_types::{Error, Result};
+use futures::{StreamExt, TryStreamExt, stream};
 use object_store::ObjectStore;
 use tokio::time::timeout;
 
@@ -16,6 +22,7 @@ use super::bucket_token::require_token;
 
 /// No node may be running that could answer.
 const BACKUP_TIMEOUT: Duration = Duration::from_secs(2);
+const MAX_CONCURRENT_CHECKS: usize = 32;
 const REFUSAL_HINT: &str =
     "correct the [object_store] section or, to move the cluster, stop all nodes and copy all objects";
 
@@ -52,8 +59,12 @@ impl LocationCheck {
     /// Fails if a node has used the recorded location since `objects` was copied from there.
     async fn replace_location(&self, objects: &dyn ObjectStore) -> Result<()> {
         loop {
-            let token = require_token(&self.metadata, objects).await;
+            let token = async {
+                let token = require_token(&self.metadata, objects).await?;
+                require_recorded_objects(&self.metadata, objects).await.map(|()| token)
+            };
             let token = token
+                .await
                 .map_err(|error| Error::unavailable(format!("{} is not used: {}", self.location, error.message)))?;
             let transaction = Transaction::new().require_current(&(), token.as_ref()).put_record(&self.location);
             if self.metadata.commit_transaction(transaction).await?.is_some() {
@@ -76,7 +87,7 @@ impl LocationCheck {
     ) -> Result<Option<Error>> {
         let has_new_backup = self.request_backup().await;
         let is_eligible = has_new_backup || self.is_controller || recorded.bucket == self.location.bucket;
-        if is_eligible && self.has_confirmed_backup(objects, cluster).await? {
+        if is_eligible && has_confirmed_backup(&self.metadata, objects, cluster, Revision::MAX).await? {
             return Ok(None);
         }
         Ok(Some(Error::unavailable(format!(
@@ -84,16 +95,40 @@ impl LocationCheck {
             self.location
         ))))
     }
-
-    async fn has_confirmed_backup(&self, objects: &dyn ObjectStore, cluster: &ClusterRecord) -> Result<bool> {
-        let Some(confirmation) = self.metadata.get_record::<BackupConfirmationRecord>(&()).await? else {
-            return Ok(true);
-        };
-        has_backup(objects, cluster, confirmation.included_revision).await
-    }
 }
 
-async fn has_backup(objects: &dyn ObjectStore, cluster: &ClusterRecord, min_revision: Revision) -> Result<bool> {
+/// Tells whether `objects` has the last confirmed backup, or one of `sufficient_revision`.
+pub async fn has_confirmed_backup(
+    metadata: &Metadata,
+    objects: &dyn ObjectStore,
+    cluster: &ClusterRecord,
+    sufficient_revision: Revision,
+) -> Result<bool> {
+    let Some(confirmation) = metadata.get_record::<BackupConfirmationRecord>(&()).await? else { return Ok(true) };
+    let min_revision = confirmation.included_revision.min(sufficient_revision);
     let latest = find_latest_sequence(objects, cluster.id.expect("the cluster has an ID")).await?;
     Ok(latest.is_some_and(|latest| (latest.restore_count, latest.revision) >= (cluster.restore_count, min_revision)))
+}
+
+async fn list_recorded_objects(metadata: &Metadata) -> Result<HashSet<String>> {
+    let archives = metadata.list_known_records::<ArchiveRecord>(&()).await?;
+    let manifests = metadata.list_known_records::<ManifestRecord>(&()).await?;
+    let roots = archives.iter().map(|archive| format_archive_path(archive.branch, &archive.root).to_string());
+    Ok(roots.chain(manifests.into_iter().map(|manifest| manifest.value.object)).collect())
+}
+
+/// Requires the last object of each WAL archive, and each manifest. The token does not follow a stopping node's uploads.
+async fn require_recorded_objects(metadata: &Metadata, objects: &dyn ObjectStore) -> Result<()> {
+    let checks = stream::iter(list_recorded_objects(metadata).await?).map(|path| async move {
+        Ok::<_, Error>(Vec::from_iter((!has_object(objects, &path).await?).then_some(path)))
+    });
+    let missing_paths = checks.buffer_unordered(MAX_CONCURRENT_CHECKS).try_concat().await?;
+    // A running node can have replaced an object meanwhile.
+    let recorded_paths = list_recorded_objects(metadata).await?;
+    missing_paths.iter().find(|path| recorded_paths.contains(*path)).map_or(Ok(()), |path| {
+        Err(Error::refused(format!(
+            "it lacks {path}, which the cluster has stored; {REFUSAL_HINT}. If the previous bucket has lost that object \
+             too, upload an empty one"
+        )))
+    })
 }

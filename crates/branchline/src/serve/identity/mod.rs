@@ -20,12 +20,13 @@ use branchline_metadata::migrations::{check_format, run_required_migrations};
 use branchline_metadata::records::{BucketLocationRecord, ClusterRecord, HistoryPosition};
 use branchline_metadata::store::etcd_guard::{EtcdGuard, LAST_CHANGE_KEY, ROLLBACK_MESSAGE};
 use branchline_metadata::{Metadata, Revision, Transaction, retry_while_unavailable};
-use branchline_metadata_backup::find_latest_sequence;
+use branchline_metadata_backup::{Sequence, find_latest_sequence};
 use branchline_objects::{Bucket, ClusterBucket};
 use branchline_types::{ClusterId, Error, Result};
 pub use bucket_token::start_upload_check;
 pub use directory::DataDirectory;
 use object_store::ObjectStore;
+use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
 use self::location::LocationCheck;
@@ -53,8 +54,8 @@ pub struct Membership {
     cluster: ClusterRecord,
     /// Present on a log server. The disks of other nodes are caches.
     journal_directory: Option<DataDirectory>,
-    /// `None` until the object store has answered.
-    backup_revision: Option<Revision>,
+    /// `None` until etcd has been compared with the latest backup.
+    backup_revision: watch::Sender<Option<Revision>>,
     /// For the checks, which run while `bucket` refuses requests.
     unverified_store: Arc<dyn ObjectStore>,
     location_check: LocationCheck,
@@ -68,17 +69,35 @@ fn build_rollback_error(evidence: String) -> Error {
 }
 
 impl Membership {
-    /// Verifies the markers, and reads `backup_revision` if it is unknown.
-    async fn check_bucket(&mut self) -> Result<()> {
+    fn is_backup_checked(&self) -> bool {
+        self.backup_revision.borrow().is_some()
+    }
+
+    /// Verifies the markers, and returns the latest backup if it is one of this etcd since its last restore.
+    async fn find_comparable_backup(&self) -> Result<Option<Sequence>> {
         self.bucket.verify_markers().await?;
-        if self.backup_revision.is_none() {
-            let latest = find_latest_sequence(&self.unverified_store, self.cluster_id).await?.unwrap_or_default();
-            if latest.restore_count > self.cluster.restore_count {
-                return Err(build_rollback_error("the object store has the backup of a restored etcd".into()));
-            }
-            let is_comparable = latest.restore_count == self.cluster.restore_count;
-            self.backup_revision = Some(if is_comparable { latest.revision } else { 0 });
+        let latest = find_latest_sequence(&self.unverified_store, self.cluster_id).await?;
+        if latest.is_some_and(|latest| latest.restore_count > self.cluster.restore_count) {
+            return Err(build_rollback_error("the object store has the backup of a restored etcd".into()));
         }
+        Ok(latest.filter(|latest| latest.restore_count == self.cluster.restore_count))
+    }
+
+    /// Verifies the markers, and compares etcd with the latest backup unless that is done.
+    async fn check_bucket(&self, guard: &EtcdGuard) -> Result<()> {
+        if self.is_backup_checked() {
+            return self.bucket.verify_markers().await;
+        }
+        let backup = self.find_comparable_backup().await?;
+        // The guard marks an etcd that has not reached the revision.
+        guard.require_backup_revision(backup.map_or(0, |backup| backup.revision));
+        self.accept_backup(backup).await
+    }
+
+    async fn accept_backup(&self, backup: Option<Sequence>) -> Result<()> {
+        let backup = backup.unwrap_or_default();
+        period::check_backup(&self.location_check.metadata, backup).await?;
+        self.backup_revision.send_replace(Some(backup.revision));
         Ok(())
     }
 
@@ -117,12 +136,11 @@ impl Membership {
     /// Returns only if a check that the object store did not answer at the start fails later.
     pub async fn monitor_bucket(mut self, guard: &EtcdGuard) -> Result<Infallible> {
         loop {
-            let is_start_checked = self.backup_revision.is_some();
+            let is_start_checked = self.is_backup_checked();
             sleep(if is_start_checked && self.is_location_verified { MARKER_INTERVAL } else { RETRY_INTERVAL * 4 })
                 .await;
-            match self.check_bucket().await {
+            match self.check_bucket(guard).await {
                 Ok(()) => {
-                    guard.require_backup_revision(self.backup_revision.unwrap_or(0));
                     if let Err(error) = self.check_location().await {
                         tracing::warn!(%error, "cannot verify the bucket's location");
                     }
@@ -140,7 +158,7 @@ impl NodeStorage<'_> {
         check_format(self.metadata).await?;
         let (cluster, cluster_id) = assignment::ensure_cluster_id(self).await?;
         adoption::check_unmarked_journal(self).await?;
-        self.directory.check_restored_cluster(&cluster, &self.bucket_location)?;
+        self.directory.check_restored_cluster(&cluster, &self.bucket_location, self.is_log_server)?;
         if cluster.is_rolled_back {
             return Err(Error::refused(ROLLBACK_MESSAGE));
         }
@@ -152,21 +170,23 @@ impl NodeStorage<'_> {
                 Error::unavailable(format!("{} is not yet known to be {recorded}", self.bucket_location))
             }),
         );
-        let mut membership = Membership {
+        let membership = Membership {
             cluster_id,
             bucket,
             cluster: cluster.value,
             journal_directory: self.is_log_server.then(|| self.directory.clone()),
-            backup_revision: None,
+            backup_revision: watch::Sender::new(None),
             unverified_store: self.bucket.get_unverified_store(),
             location_check: check,
             is_location_verified: false,
             accepted_location: None,
         };
+        let mut backup = None;
         if self.uses_bucket {
-            match timeout(BUCKET_TIMEOUT, membership.check_bucket()).await.map_err(Error::unavailable).flatten() {
+            let search = timeout(BUCKET_TIMEOUT, membership.find_comparable_backup());
+            match search.await.map_err(Error::unavailable).flatten() {
                 Err(error) if error.is_retryable() => tracing::warn!(%error, "starting without the object store"),
-                result => result?,
+                result => backup = Some(result?),
             }
         }
         let position = self.directory.position.as_ref();
@@ -174,7 +194,8 @@ impl NodeStorage<'_> {
             return Err(build_rollback_error("this node has used an etcd that was restored later".into()));
         }
         let position = position.filter(|position| position.is_in_history_of(&cluster));
-        let known_revision = position.map(|position| position.revision).max(membership.backup_revision).unwrap_or(0);
+        let backup_revision = backup.flatten().map(|backup| backup.revision);
+        let known_revision = position.map(|position| position.revision).max(backup_revision).unwrap_or(0);
         // It is read last, so that it cannot be older in a healthy cluster.
         let revision = self.metadata.get_store().get_entry(LAST_CHANGE_KEY).await?.map_or(0, |entry| entry.revision);
         if revision < known_revision {
@@ -190,6 +211,9 @@ impl NodeStorage<'_> {
                 "etcd is at revision {revision}, but this node or the metadata backup has seen revision {known_revision}"
             )));
         }
+        if let Some(backup) = backup {
+            membership.accept_backup(backup).await?;
+        }
         let known_position =
             position.map(|position| HistoryPosition { period: position.period, revision: position.revision });
         Ok((membership, period::begin_period(self.metadata, &cluster, known_position).await?))
@@ -203,7 +227,7 @@ impl NodeStorage<'_> {
         retry_while_unavailable(|| run_required_migrations(self.metadata)).await?;
         let confirmations = if self.is_log_server { Some(self.metadata.watch_table().await?) } else { None };
         tokio::spawn(self.directory.record_positions(membership.cluster, guard.subscribe_position(), confirmations));
-        if membership.backup_revision.is_some() {
+        if membership.is_backup_checked() {
             // `monitor_bucket` repeats it after a failure, and logs the error.
             timeout(BUCKET_TIMEOUT, membership.check_location()).await.ok();
         }

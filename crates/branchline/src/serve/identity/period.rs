@@ -3,9 +3,20 @@
 use branchline_metadata::records::{ClosedPeriodRecord, ClusterRecord, HistoryPosition, PeriodRecord};
 use branchline_metadata::store::etcd_guard::{LAST_CHANGE_KEY, ROLLBACK_MESSAGE};
 use branchline_metadata::{Metadata, Transaction, Versioned};
+use branchline_metadata_backup::Sequence;
 use branchline_types::{Error, Result};
 
 use super::directory::POSITION_FILE_NAME;
+
+/// `current` must have been read after `position` was.
+async fn has_diverged(
+    metadata: &Metadata,
+    position: HistoryPosition,
+    current: Option<&Versioned<PeriodRecord>>,
+) -> Result<bool> {
+    let closed = metadata.get_record::<ClosedPeriodRecord>(&position.period.get_closed_key()).await?;
+    Ok(position.has_diverged(current.map(|current| current.value), closed.as_ref()))
+}
 
 /// Returns the current period.
 async fn check_history(
@@ -14,8 +25,7 @@ async fn check_history(
 ) -> Result<Option<Versioned<PeriodRecord>>> {
     let current = metadata.get_record::<PeriodRecord>(&()).await?;
     let Some(known) = known_position else { return Ok(current) };
-    let closed = metadata.get_record::<ClosedPeriodRecord>(&known.period.get_closed_key()).await?;
-    if known.has_diverged(current.as_deref().copied(), closed.as_ref()) {
+    if has_diverged(metadata, known, current.as_ref()).await? {
         // Either history can be the old one, so etcd gets no mark.
         return Err(Error::refused(format!(
             "etcd's history lacks revision {}, which this node has seen. If it saw that in an old etcd, delete \
@@ -24,6 +34,19 @@ async fn check_history(
         )));
     }
     Ok(current)
+}
+
+/// Refuses an etcd that has reached the revision of `backup` in another history.
+pub async fn check_backup(metadata: &Metadata, backup: Sequence) -> Result<()> {
+    let current = metadata.get_record::<PeriodRecord>(&()).await?;
+    let Sequence { period: Some(period), revision, .. } = backup else { return Ok(()) };
+    if has_diverged(metadata, HistoryPosition { period, revision }, current.as_ref()).await? {
+        return Err(Error::refused(format!(
+            "etcd's history lacks revision {revision}, which the latest metadata backup has. If that is the backup of an \
+             old etcd, delete the objects that were stored under metadata/ while it ran. Otherwise {ROLLBACK_MESSAGE}"
+        )));
+    }
+    Ok(())
 }
 
 /// Returns the start of a period that began during the call. Nodes that start together share one, and so need no retry.
