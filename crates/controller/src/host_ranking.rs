@@ -13,7 +13,7 @@ pub struct HostState {
     pub peer_count: usize,
     /// Those of its servers that do not run yet.
     pub start_count: usize,
-    /// Its disk, or its link to the object store, keeps failing.
+    /// Its disk, its clock, or its link to the object store or from the gateways, keeps failing.
     pub has_lasting_fault: bool,
     /// The server is leaving this host, or competes with one on it.
     pub is_avoided: bool,

@@ -14,8 +14,19 @@ const FAULT_AVOIDANCE_DURATION: Duration = Duration::from_secs(60);
 const MIN_LASTING_FAULT_DURATION: Duration = Duration::from_secs(2);
 
 pub fn is_host_faulty(node: &NodeRecord) -> bool {
-    let faults = [NodeFault::ObjectStoreUnreachable, NodeFault::DiskUnresponsive, NodeFault::DiskUnwritable];
+    let faults = [
+        NodeFault::ObjectStoreUnreachable,
+        NodeFault::DiskUnresponsive,
+        NodeFault::DiskUnwritable,
+        NodeFault::UnreachableFromGateways,
+        NodeFault::WrongClock,
+    ];
     faults.iter().any(|fault| node.faults.contains(fault))
+}
+
+/// Tells whether the host's servers run, but clients cannot use them. Only the controllers' probes show that.
+pub fn is_host_unusable(node: &NodeRecord) -> bool {
+    node.faults.contains(&NodeFault::UnreachableFromGateways) || node.faults.contains(&NodeFault::WrongClock)
 }
 
 /// Once its servers have left, a faulty agent is the least loaded one.

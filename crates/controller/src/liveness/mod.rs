@@ -68,6 +68,8 @@ pub enum LossCause {
     StalledStart,
     FailedStart,
     UnconfirmedRoute,
+    /// The agent answers the controllers, but no gateway reaches its host, or its clock is wrong.
+    UnusableHost,
 }
 
 impl LossCause {
@@ -100,6 +102,8 @@ pub enum Symptom {
     FailedStart,
     /// The start makes no progress, on a host whose disk, or link to the object store, keeps failing.
     StalledStart,
+    /// No gateway reaches the host, or its clock is wrong.
+    UnusableHost,
 }
 
 /// According to a quorum of log servers.
@@ -200,6 +204,7 @@ fn find_reported_loss(server: &ServerEvidence) -> Option<LossCause> {
         Symptom::NoLease => (server.symptom_duration > LEASE_LOSS_TIMEOUT).then_some(LossCause::ExpiredLease),
         Symptom::FailedStart => (server.symptom_duration > START_FAILURE_TIMEOUT).then_some(LossCause::FailedStart),
         Symptom::StalledStart => Some(LossCause::StalledStart),
+        Symptom::UnusableHost => (server.symptom_duration >= HANG_TIMEOUT).then_some(LossCause::UnusableHost),
     }
 }
 

@@ -23,6 +23,7 @@ use crate::controller::Controller;
 use crate::liveness::{
     HostSummary, Lease, Liveness, LossCause, NodeEvidence, ServerEvidence, Symptom, decide_liveness,
 };
+use crate::recent_faults::is_host_unusable;
 
 const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
 /// The part of a suspect's failing probe within which another node's probe must succeed, to rule out a slow target.
@@ -84,17 +85,28 @@ fn find_symptom(controller: &Controller, compute: &ComputeRecord) -> Option<Symp
         return Some(Symptom::SilentHost);
     };
     let is_stopping = node.faults.contains(&NodeFault::Stopping);
+    let host_symptom = is_host_unusable(&node).then_some(Symptom::UnusableHost);
     // The status stays until the server has saved its unlogged relations.
     let Some(status) = controller.compute_statuses.get_record(&(compute.branch, primary.id)) else {
-        return is_stopping.then_some(Symptom::StoppedAgent);
+        return is_stopping.then_some(Symptom::StoppedAgent).or(host_symptom);
     };
     let is_stalled = status.is_stalled && !is_stopping && compute.get_replacement().is_none();
     match status.state {
         _ if status.storage_fault.is_some() => Some(Symptom::StorageFault),
+        // No host would get a lease. The symptom's duration begins once the log has space again.
+        ComputeState::WithoutLease | ComputeState::Failed { .. } if is_log_full(controller) => None,
         ComputeState::WithoutLease => Some(Symptom::NoLease),
         ComputeState::Failed { .. } => Some(Symptom::FailedStart),
-        _ => (is_stalled && controller.recent_faults.has_lasting_fault(&primary.node)).then_some(Symptom::StalledStart),
+        _ if is_stalled && controller.recent_faults.has_lasting_fault(&primary.node) => Some(Symptom::StalledStart),
+        _ => host_symptom,
     }
+}
+
+/// Tells whether full journals or disks leave no quorum of log servers that accepts appends.
+fn is_log_full(controller: &Controller) -> bool {
+    let servers = list_reachable_nodes(controller, NodeRole::LogServer);
+    let writable_count = servers.iter().filter(|node| !node.faults.contains(&NodeFault::DiskUnwritable)).count();
+    writable_count < servers.len().min(branchline_log::QUORUM_SIZE)
 }
 
 /// Records the symptom of the primary of `compute`, and returns the evidence that needs no I/O.

@@ -17,6 +17,7 @@ use crate::controller::Controller;
 use crate::liveness::{FleetSize, MoveLimits, Symptom};
 use crate::observer::{observe_cluster, observe_server};
 use crate::placement::Priority;
+use crate::recent_faults::is_host_unusable;
 use crate::request::RequestId;
 use crate::reservations::CacheDemand;
 use crate::{computes, drain_swaps, endpoints, jobs, swap};
@@ -101,7 +102,9 @@ impl ComputeReconciler {
         let spec = compute.get_primary();
         let status = self.controller.compute_statuses.get_record(&(branch, spec.id));
         let node = self.controller.nodes.get_record(&spec.node);
+        // A fault that all hosts share delays no other step.
         let symptom = observe_server(&self.controller, &compute).symptom;
+        let symptom = symptom.filter(|symptom| *symptom != Symptom::UnusableHost || has_usable_host(&self.controller));
         if symptom.is_none()
             && self.controller.observations.hosts.lock().is_stable(&spec.node)
             && status.as_ref().is_some_and(|status| matches!(status.state, ComputeState::Running { .. }))
@@ -178,6 +181,11 @@ impl ComputeReconciler {
             }
         }
     }
+}
+
+fn has_usable_host(controller: &Controller) -> bool {
+    let nodes = controller.nodes.list_records(&());
+    nodes.iter().any(|node| node.is_eligible_for(NodeRole::ComputeAgent) && !is_host_unusable(node))
 }
 
 async fn move_compute(controller: &Controller, compute: &ComputeRecord) -> Result<()> {

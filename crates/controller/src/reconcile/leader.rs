@@ -1,11 +1,13 @@
 //! Elects the controller that runs the operations and reconcilers. It compares no clocks: a leader is dead once its
-//! record's revision has stopped changing. A controller that reaches more nodes than the leader does takes over too.
+//! record's revision has stopped changing. A controller that reaches more nodes than the leader does takes over too, and so
+//! does one that reaches as many and the object store, which restores need.
 
+use std::cmp::Ordering;
 use std::collections::HashSet;
 use std::convert::Infallible;
 use std::time::{Duration, Instant};
 
-use branchline_metadata::records::LeaderRecord;
+use branchline_metadata::records::{LeaderRecord, NodeFault};
 use branchline_metadata::{Revision, Transaction};
 use branchline_types::{NodeName, Result};
 use parking_lot::Mutex;
@@ -18,6 +20,8 @@ const RENEWAL_INTERVAL: Duration = Duration::from_millis(500);
 const LEADER_TIMEOUT: Duration = Duration::from_secs(2);
 /// Applies to a leader that also fails this controller's probes. Every restore waits for its successor.
 const UNREACHABLE_LEADER_TIMEOUT: Duration = Duration::from_secs(1);
+/// Controllers notice the start and the end of a shared outage at different times.
+const OBJECT_STORE_FAULT_TIMEOUT: Duration = Duration::from_secs(4);
 
 #[derive(Default)]
 pub struct Leadership {
@@ -26,6 +30,8 @@ pub struct Leadership {
     is_in_term: watch::Sender<bool>,
     /// The nodes that answered the last probe of this controller.
     reached_nodes: Mutex<HashSet<NodeName>>,
+    /// As of the last election that etcd answered.
+    leader: Mutex<Option<NodeName>>,
 }
 
 impl Leadership {
@@ -50,20 +56,31 @@ impl Leadership {
         _ = if is_reached { reached_nodes.insert(node.clone()) } else { reached_nodes.remove(node) };
     }
 
+    /// Returns how long this controller's advantage over the leader must last, if it has one.
+    ///
     /// The records hold the leader's probes. The comparison is strict, so a deposed leader does not take over again.
-    fn reaches_more_nodes(&self, controller: &Controller) -> bool {
+    fn find_takeover_delay(&self, controller: &Controller) -> Option<Duration> {
         let nodes = controller.nodes.list_records(&());
-        let reached_nodes = self.reached_nodes.lock();
-        nodes.iter().filter(|node| reached_nodes.contains(&node.name)).count()
-            > nodes.iter().filter(|node| node.is_reachable).count()
+        let (reached_nodes, leader) = (self.reached_nodes.lock(), self.leader.lock());
+        let own_count = nodes.iter().filter(|node| reached_nodes.contains(&node.name)).count();
+        let leader_count = nodes.iter().filter(|node| node.is_reachable).count();
+        let leader = nodes.iter().find(|node| Some(&node.name) == leader.as_ref());
+        let has_only_link = leader.is_some_and(|leader| leader.faults.contains(&NodeFault::ObjectStoreUnreachable))
+            && !controller.context.health.is_object_store_unreachable();
+        match own_count.cmp(&leader_count) {
+            Ordering::Greater => Some(LEADER_TIMEOUT),
+            Ordering::Equal => has_only_link.then_some(OBJECT_STORE_FAULT_TIMEOUT),
+            Ordering::Less => None,
+        }
     }
 
     pub async fn run_election(&self, controller: &Controller) -> Infallible {
         let mut last_change = (0, Instant::now());
         let mut better_since = None;
         loop {
-            better_since = self.reaches_more_nodes(controller).then(|| better_since.unwrap_or_else(Instant::now));
-            let should_depose = better_since.is_some_and(|time| time.elapsed() >= LEADER_TIMEOUT);
+            let delay = self.find_takeover_delay(controller);
+            better_since = delay.map(|_| better_since.unwrap_or_else(Instant::now));
+            let should_depose = better_since.zip(delay).is_some_and(|(time, delay)| time.elapsed() >= delay);
             if let Err(error) = self.claim_leadership(controller, &mut last_change, should_depose).await {
                 tracing::debug!(%error, "the leader election cannot reach etcd");
             }
@@ -79,6 +96,7 @@ impl Leadership {
     ) -> Result<()> {
         let started_at = Instant::now();
         let current = controller.metadata.get_record::<LeaderRecord>(&()).await?;
+        *self.leader.lock() = current.as_ref().map(|leader| leader.controller.clone());
         if let Some(leader) = current.as_ref().filter(|leader| leader.controller != controller.context.name) {
             *self.renewed_at.lock() = None;
             self.is_in_term.send_replace(false);

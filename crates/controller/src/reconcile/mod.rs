@@ -4,6 +4,7 @@ mod cleanup;
 mod computes;
 mod expiry;
 mod garbage_collection;
+mod host_checks;
 mod leader;
 mod logins;
 mod metrics;

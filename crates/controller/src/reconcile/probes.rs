@@ -16,6 +16,7 @@ use rand::seq::IndexedRandom;
 use tokio::time::{sleep, timeout};
 
 use super::StepRunner;
+use super::host_checks::{HOST_FAULTS, check_host};
 use super::leader::Leadership;
 use super::resends::commit_with_resends;
 use crate::controller::Controller;
@@ -29,6 +30,7 @@ const MAX_CONCURRENT_PROBES: usize = 1024;
 pub async fn run_probes(controller: &Arc<Controller>, leadership: &Arc<Leadership>) -> Infallible {
     let probes = StepRunner::new(controller, "recording a node's health", MAX_CONCURRENT_PROBES);
     let comparisons = StepRunner::new(controller, "comparing the storage of page servers", MAX_CONCURRENT_PROBES);
+    let host_checks = StepRunner::new(controller, "checking a compute host", MAX_CONCURRENT_PROBES);
     loop {
         let is_leader = leadership.is_leader();
         for node in controller.nodes.list_records(&()) {
@@ -41,6 +43,10 @@ pub async fn run_probes(controller: &Arc<Controller>, leadership: &Arc<Leadershi
                     }
                     record_health(&controller, &node, changed).await
                 });
+            }
+            if is_leader && node.role == NodeRole::ComputeAgent && node.is_reachable {
+                let name = node.name.clone();
+                host_checks.start_step(name.clone(), |controller| async move { check_host(&controller, &name).await });
             }
             let leadership = leadership.clone();
             probes.start_step(node.name.clone(), |controller| async move {
@@ -66,7 +72,11 @@ pub async fn run_probes(controller: &Arc<Controller>, leadership: &Arc<Leadershi
 }
 
 /// Does nothing if the node has registered again since `current` was read.
-async fn record_health(controller: &Controller, current: &Versioned<NodeRecord>, changed: NodeRecord) -> Result<()> {
+pub(super) async fn record_health(
+    controller: &Controller,
+    current: &Versioned<NodeRecord>,
+    changed: NodeRecord,
+) -> Result<()> {
     if changed != current.value {
         let transaction = Transaction::new().require_unchanged(current).put_record(&changed);
         if commit_with_resends(&controller.metadata, transaction).await?.is_some() {
@@ -107,7 +117,8 @@ fn list_faults(links: LinkStatus, recorded_faults: &BTreeSet<NodeFault>) -> BTre
         (NodeFault::DiskUnwritable, links.is_disk_unwritable),
         (NodeFault::Stopping, links.is_stopping),
     ];
-    conditions.into_iter().filter_map(|(fault, is_present)| is_present.then_some(fault)).collect()
+    let host_faults = HOST_FAULTS.into_iter().filter(|fault| recorded_faults.contains(fault));
+    conditions.into_iter().filter_map(|(fault, is_present)| is_present.then_some(fault)).chain(host_faults).collect()
 }
 
 fn has_storage_fault(node: &NodeRecord) -> bool {

@@ -12,6 +12,7 @@ use crate::controller::Controller;
 use crate::liveness::{Lease, Liveness, LossCause, MoveLimits};
 use crate::observer::{assess_server, compare_hosts, fetch_lease};
 use crate::placement::{self, Priority};
+use crate::recent_faults::is_host_unusable;
 use crate::standbys::list_successors;
 use crate::swap::build_abandonment;
 
@@ -39,6 +40,7 @@ fn describe_cause(cause: LossCause) -> &'static str {
         LossCause::StalledStart => "its start made no progress",
         LossCause::FailedStart => "it failed to start",
         LossCause::UnconfirmedRoute => "it did not confirm a route change",
+        LossCause::UnusableHost => "no gateway reached its host, or that host's clock was wrong",
     }
 }
 
@@ -98,6 +100,12 @@ pub async fn replace_lost_server(
         hosts.retain(|node| !placement::has_host_fault(controller, node));
         if hosts.is_empty() {
             return Err(Error::unavailable("the stalled start stays; every other host has a fault too"));
+        }
+    }
+    if let Some(hosts) = hosts.as_mut().filter(|_| cause == LossCause::UnusableHost) {
+        hosts.retain(|name| controller.nodes.get_record(name).is_some_and(|node| !is_host_unusable(&node)));
+        if hosts.is_empty() {
+            return Err(Error::unavailable("the server stays; clients cannot use any other host either"));
         }
     }
     let hosts = hosts.as_deref();

@@ -157,6 +157,10 @@ impl Switchover<'_> {
             };
             let may_become_ready = self.is_forced && is_unready && Instant::now() < forced_readiness_deadline;
             if Instant::now() + retry_delay > deadline && !needs_forced_attempt && !may_become_ready {
+                // The cause can be the link between the two hosts, so the next swap tries another.
+                if is_unready {
+                    self.controller.recent_faults.record_failure(&spec.node);
+                }
                 return Err(Error::refused(format!("the swap timed out, and the old server stays: {description}")));
             }
             *progress.lock() = description;

@@ -38,6 +38,10 @@ pub enum NodeFault {
     DiskUnwritable,
     /// A compute agent has had a signal to exit, and starts no server.
     Stopping,
+    /// No gateway can connect to a compute agent's host.
+    UnreachableFromGateways,
+    /// A compute agent's clock differs from the log servers' by more than commits allow.
+    WrongClock,
 }
 
 impl Display for NodeFault {
@@ -50,6 +54,8 @@ impl Display for NodeFault {
             Self::LogUnreachable => "cannot reach the log servers",
             Self::DiskUnwritable => "disk is full or fails writes",
             Self::Stopping => "stopping",
+            Self::UnreachableFromGateways => "no gateway reaches it",
+            Self::WrongClock => "clock is wrong",
         })
     }
 }
