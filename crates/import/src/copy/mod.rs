@@ -95,7 +95,7 @@ impl Copier<'_> {
         import.update_record(|record| record.unlogged_relation_count = listing.unlogged_relation_count).await?;
         let [data_checksums, free_connection_count] =
             self.session.run_request(|connection| connection.query_row(SETTINGS_QUERY).boxed()).await?;
-        let checksum_limit = if data_checksums == "on" { start_lsn + 1 } else { Lsn::ZERO };
+        let has_checksums = data_checksums == "on";
         // The source's own clients keep half of the free connections. The count is negative if none is free.
         let max_job_count = 1 + free_connection_count.parse().unwrap_or(0) / 2;
         let readers = self.open_readers(record.job_count.unwrap_or(DEFAULT_JOB_COUNT).min(max_job_count)).await;
@@ -118,7 +118,7 @@ impl Copier<'_> {
             &readers,
             listing.iterate_chunks().skip_while(is_stored),
             move |reader, chunk: Chunk| async move {
-                reader.read_chunk(chunk.file, chunk.first_block, checksum_limit).await
+                reader.read_chunk(chunk.file, chunk.first_block, start_lsn, has_checksums).await
             },
         );
         self.copy_chunks(chunks, &destination, part).await?;

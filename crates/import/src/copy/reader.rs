@@ -6,7 +6,7 @@ use std::time::Duration;
 use branchline_postgres_format::{
     BLOCKS_PER_SEGMENT_FILE, CONTROL_FILE_PATH, ControlFile, Page, PageHeader, Prepare, RelationPath, compute_crc32c,
 };
-use branchline_types::{Error, ErrorKind, Lsn, PAGE_SIZE, RelationFork, Result};
+use branchline_types::{Error, ErrorKind, Fork, Lsn, PAGE_SIZE, RelationFork, Result};
 use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::BoxFuture;
@@ -14,8 +14,9 @@ use tokio::sync::Mutex;
 
 use super::listing::CHUNK_BLOCKS;
 use crate::checksum::has_valid_checksum;
-use crate::connection::SourceConnection;
+use crate::connection::{SourceConnection, parse_column};
 
+const WAL_POSITION_QUERY: &str = "SELECT pg_catalog.pg_current_wal_insert_lsn()";
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(300);
 /// A read can overlap a write of the same bytes, so only contents that are still invalid after these delays are damaged.
 const REREAD_DELAYS: [Duration; 3] = [Duration::from_millis(1), Duration::from_millis(100), Duration::from_secs(1)];
@@ -94,18 +95,46 @@ impl FileReader {
         self.read_verified(path, None, |contents| (!is_valid(contents)).then(|| path.to_owned())).await
     }
 
-    /// Verifies the pages whose LSN is below `checksum_limit`. WAL replaces the pages that have changed since the copy
-    /// began, which can be torn.
-    pub async fn read_chunk(&self, file: RelationFork, first_block: u32, checksum_limit: Lsn) -> Result<Option<Bytes>> {
+    /// Verifies every page, because a damaged one can have any LSN. The WAL replaces those that have changed since `start_lsn`.
+    pub async fn read_chunk(
+        &self,
+        file: RelationFork,
+        first_block: u32,
+        start_lsn: Lsn,
+        has_checksums: bool,
+    ) -> Result<Option<Bytes>> {
         let path = RelationPath { file, segment: first_block / BLOCKS_PER_SEGMENT_FILE }.to_string();
-        let is_damaged = |&(page, block): &(&Page, u32)| {
-            !page.is_new() && page.get_lsn() < checksum_limit && !has_valid_checksum(page, block)
-        };
+        let is_damaged = |&(page, block): &(&Page, u32)| has_checksums && !has_valid_checksum(page, block);
         let find_damage = |contents: &[u8]| {
-            let (_, block) = contents.as_chunks().0.iter().zip(first_block..=u32::MAX).find(is_damaged)?;
+            let (_, block) = iterate_used_pages(contents, first_block).find(is_damaged)?;
             Some(format!("block {block} of {path}"))
         };
         let offset = u64::from(first_block % BLOCKS_PER_SEGMENT_FILE) * PAGE_SIZE as u64;
-        self.read_verified(&path, Some(offset), find_damage).await
+        let contents = self.read_verified(&path, Some(offset), find_damage).await?;
+        let pages = iterate_used_pages(contents.as_deref().unwrap_or_default(), first_block);
+        // Redo ignores the LSN of a free-space map.
+        if let Some((page_lsn, block)) = pages.map(|(page, block)| (page.get_lsn(), block)).max()
+            && page_lsn > start_lsn
+            && file.fork != Fork::FreeSpaceMap
+        {
+            self.check_page_lsn(page_lsn, &format!("block {block} of {path}")).await?;
+        }
+        Ok(contents)
     }
+
+    /// The source logs no image of a page whose LSN is beyond its WAL, and redo would skip every later change of that page.
+    async fn check_page_lsn(&self, page_lsn: Lsn, page_name: &str) -> Result<()> {
+        let rows = self.run_request(|connection| connection.run_command(WAL_POSITION_QUERY).boxed()).await?;
+        match parse_column::<Lsn>(rows.first(), 0)? {
+            wal_lsn if page_lsn <= wal_lsn => Ok(()),
+            wal_lsn => Err(Error::corruption(format!(
+                "{page_name} on the source has the LSN {page_lsn}, which is beyond its WAL at {wal_lsn}; the page is \
+                damaged, or the source has run pg_resetwal and needs a dump and restore"
+            ))),
+        }
+    }
+}
+
+fn iterate_used_pages(contents: &[u8], first_block: u32) -> impl Iterator<Item = (&Page, u32)> {
+    contents.as_chunks().0.iter().zip(first_block..=u32::MAX).filter(|(page, _): &(&Page, u32)| !page.is_new())
 }
