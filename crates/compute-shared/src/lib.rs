@@ -7,7 +7,8 @@
 //! - A page read returns what PostgreSQL last wrote, apart from hints, whether or not the page was evicted.
 //! - The page cache holds nothing that exists nowhere else, so any process can evict any page, and a failing cache
 //!   file costs only time.
-//! - Every page that is read back from the local disk is verified against a checksum.
+//! - Every page that is read back from the local disk is verified against a checksum, and every relation file against a
+//!   second copy of its size.
 //! - No wait outlasts [`SharedServer::close`], even if a process died while it held a lock.
 //!
 //! ```no_run
@@ -57,7 +58,7 @@ pub use duties::Duty;
 pub use huge_pages::{HUGE_PAGE_BYTES, collapse_huge_page, map_aligned};
 pub use job_gate::JobGate;
 pub use jobs::{ConnectionKey, JobAdmission};
-pub use local_files::{DiskReserve, FileError, LocalFile, compute_page_checksum};
+pub use local_files::{DiskReserve, FileError, LocalFile, SizeKey, compute_page_checksum};
 pub use pages::{
     Access, Backend, BufferedPage, HotPage, IndexPrefetcher, IndexScan, LoadBatch, PageLoader, PageRanking, PageReader,
     ReadClass, Readahead, ScanPage, ScanStep, Statistics,

@@ -16,7 +16,7 @@ use branchline_types::{Fork, Key, PAGE_SIZE, RelationFork, RelationId, Result, R
 use rustix::fs::{FlockOperation, Mode, OFlags};
 use rustix::io::Errno;
 
-use crate::{Backend, LocalFile, PageReader, SharedServer};
+use crate::{Backend, LocalFile, PageReader, SharedServer, SizeKey};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum FileClass {
@@ -122,9 +122,9 @@ pub fn load_slru_file(
     let load_contents = || -> Result<()> {
         let file = open_directly(path.as_ref(), OFlags::empty(), FileClass::Remote)?;
         lock_file(&file)?;
-        let metadata = file.metadata()?;
-        if FileClass::from_mode(metadata.permissions().mode()) == FileClass::Remote {
-            let page_count = (metadata.len() / PAGE_SIZE as u64) as u32;
+        let status = server.read_verified_status(SizeKey::for_slru_segment(&segment), || rustix::fs::fstat(&file))?;
+        if FileClass::from_mode(status.st_mode) == FileClass::Remote {
+            let page_count = (status.st_size as u64 / PAGE_SIZE as u64) as u32;
             let contents = read_segment(SlruSegment { page_count, ..segment })?;
             let local_file = LocalFile::parse(&path).expect("an SLRU segment is a local file");
             server.write_local_pages(local_file, file.as_fd(), &[IoSlice::new(&contents)], 0)?;
@@ -146,15 +146,6 @@ pub(crate) fn lock_file(file: &File) -> io::Result<()> {
 
 fn create_file(path: &Path, class: FileClass) -> Result<File> {
     open_directly(path, OFlags::CREATE, class).add_context(|| format!("creating {}", path.display()))
-}
-
-pub(crate) fn create_placeholder(path: &Path, page_count: u32) -> Result<()> {
-    let file = create_file(path, FileClass::Remote)?;
-    if page_count > 0 {
-        file.set_len(u64::from(page_count) * PAGE_SIZE as u64)
-            .add_context(|| format!("extending {}", path.display()))?;
-    }
-    Ok(())
 }
 
 /// Yields each relation with its forks.
@@ -180,6 +171,14 @@ pub fn list_logged_forks(state: &StartState) -> Vec<(RelationFork, u32)> {
 }
 
 impl SharedServer {
+    pub(crate) fn create_placeholder(&self, path: &Path, key: SizeKey, page_count: u32) -> Result<()> {
+        let (file, size) = (create_file(path, FileClass::Remote)?, u64::from(page_count) * PAGE_SIZE as u64);
+        if size > 0 {
+            file.set_len(size).add_context(|| format!("extending {}", path.display()))?;
+        }
+        self.raise_min_file_size(key, size, true)
+    }
+
     /// Creates the database directories and the placeholders of the status files. It resets each unlogged relation
     /// from its init fork, as crash recovery does. Logged relations get their placeholders on first use.
     pub fn create_placeholders(&self, data_directory: &Path, state: &StartState) -> Result<()> {
@@ -193,8 +192,10 @@ impl SharedServer {
             }
         }
         Slru::ALL.into_iter().try_for_each(|slru| create_directory(slru.get_directory()))?;
-        (state.cluster.slru_segments.iter())
-            .try_for_each(|segment| create_placeholder(&data_directory.join(segment.format_path()), segment.page_count))
+        state.cluster.slru_segments.iter().try_for_each(|segment| {
+            let path = data_directory.join(segment.format_path());
+            self.create_placeholder(&path, SizeKey::for_slru_segment(segment), segment.page_count)
+        })
     }
 }
 
@@ -213,5 +214,7 @@ fn reset_unlogged_relation(
     let local_file = LocalFile::for_unlogged_relation(path);
     server.write_local_pages(local_file, main_file.as_fd(), &[IoSlice::new(&contents)], 0).add_context(|| path)?;
     server.get_unlogged_state().record_new_file();
-    create_placeholder(&data_directory.join(format_first_path(relation, Fork::Init)), init_block_count)
+    let init_path = RelationPath { file, segment: 0 };
+    let size_key = SizeKey::for_relation(init_path);
+    server.create_placeholder(&data_directory.join(init_path.to_string()), size_key, init_block_count)
 }

@@ -18,9 +18,8 @@ use branchline_postgres_format::{BLOCKS_PER_SEGMENT_FILE, DatabaseDirectory, Rel
 use branchline_types::{Fork, RelationFork, RelationId, Result};
 use zerocopy::FromBytes;
 
-use crate::SharedServer;
-use crate::placeholder::create_placeholder;
 use crate::sync::Lock;
+use crate::{SharedServer, SizeKey};
 
 const FULL_SEGMENT_NAME: &str = "full-segment";
 
@@ -52,13 +51,13 @@ impl VirtualFork {
         self.block_count.load(Relaxed).saturating_sub(1) / BLOCKS_PER_SEGMENT_FILE
     }
 
-    fn create_segment(&self, segment: u32) -> Result<()> {
+    fn create_segment(&self, server: &SharedServer, segment: u32) -> Result<()> {
         let [tablespace, database, number, fork] = self.get_words();
         let fork = Fork::from_number(fork as u8).expect("the table holds valid fork numbers");
         let file = RelationFork { relation: RelationId { tablespace, database, number }, fork };
         let remaining_block_count = self.block_count.load(Relaxed) - segment * BLOCKS_PER_SEGMENT_FILE;
-        let path = RelationPath { file, segment }.to_string();
-        create_placeholder(Path::new(&path), remaining_block_count.min(BLOCKS_PER_SEGMENT_FILE))
+        let (path, page_count) = (RelationPath { file, segment }, remaining_block_count.min(BLOCKS_PER_SEGMENT_FILE));
+        server.create_placeholder(Path::new(&path.to_string()), SizeKey::for_relation(path), page_count)
     }
 }
 
@@ -70,7 +69,8 @@ impl SharedServer {
             entry.file.iter().zip(encode_fork(file)).for_each(|(word, value)| word.store(value, Relaxed));
             entry.block_count.store(block_count, Relaxed);
         }
-        create_placeholder(&self.directory.join(FULL_SEGMENT_NAME), BLOCKS_PER_SEGMENT_FILE)
+        let path = self.directory.join(FULL_SEGMENT_NAME);
+        self.create_placeholder(&path, SizeKey::for_virtual_segment(), BLOCKS_PER_SEGMENT_FILE)
     }
 
     fn find_virtual_fork(&self, file: RelationFork) -> Option<&VirtualFork> {
@@ -86,14 +86,14 @@ impl SharedServer {
         let _guard = fork.lock.acquire_guard(&self.get_header().closed)?;
         let last_segment = fork.get_last_segment();
         if fork.stage.load(Relaxed) == VIRTUAL {
-            fork.create_segment(0)?;
+            fork.create_segment(self, 0)?;
             if last_segment > 0 {
-                fork.create_segment(last_segment)?;
+                fork.create_segment(self, last_segment)?;
             }
             fork.stage.store(HAS_OUTER_SEGMENTS, Release);
         }
         if fork.stage.load(Relaxed) < target_stage {
-            (1..last_segment).try_for_each(|segment| fork.create_segment(segment))?;
+            (1..last_segment).try_for_each(|segment| fork.create_segment(self, segment))?;
             fork.stage.store(MATERIALIZED, Release);
         }
         Ok(())

@@ -5,7 +5,7 @@ use std::io::ErrorKind;
 use std::os::fd::AsFd;
 use std::sync::Arc;
 
-use branchline_compute_shared::{LocalFile, SharedServer};
+use branchline_compute_shared::{LocalFile, SharedServer, SizeKey};
 use branchline_postgres_format::{BLOCKS_PER_SEGMENT_FILE, Page, RelationPath};
 use branchline_types::{Fork, PAGE_SIZE, Result};
 
@@ -39,9 +39,14 @@ impl UnloggedFiles {
 
     /// Returns `None` if the file was deleted.
     pub(super) fn count_blocks(&self, path: RelationPath) -> Result<Option<u32>> {
+        let min_size = self.shared.get_min_file_size(SizeKey::for_relation(path))?;
         match self.directory.get_data_path().join(path.to_string()).symlink_metadata() {
             Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
-            metadata => Ok(Some((metadata?.len() / PAGE_SIZE as u64).min(BLOCKS_PER_SEGMENT_FILE.into()) as u32)),
+            metadata => {
+                // The pages that a shortened file has lost fail their checksums.
+                let size = metadata?.len().max(min_size);
+                Ok(Some((size / PAGE_SIZE as u64).min(BLOCKS_PER_SEGMENT_FILE.into()) as u32))
+            }
         }
     }
 

@@ -10,6 +10,7 @@ use std::sync::atomic::{AtomicU32, AtomicU64};
 use branchline_types::Result;
 use zerocopy::FromBytes;
 
+use super::sizes::VerifiedSizes;
 use crate::SharedServer;
 use crate::sync::{ClosedFlag, Lock, LockGuard};
 
@@ -45,6 +46,7 @@ pub(crate) struct ChecksumTable {
     touched_chunk_count: AtomicU32,
     used_chunk_count: AtomicU32,
     removal_locks: [Lock; REMOVAL_LOCK_COUNT],
+    pub(super) verified_sizes: VerifiedSizes,
     buckets: [ChunkList; BUCKET_COUNT],
     chunks: [Chunk; MAX_CHUNK_COUNT as usize],
 }

@@ -5,6 +5,7 @@
 
 pub(crate) mod checksums;
 mod reserve;
+mod sizes;
 #[cfg(test)]
 mod tests;
 
@@ -21,6 +22,7 @@ use rustix::io::Errno;
 
 use self::checksums::MAX_CHUNK_COUNT;
 pub use self::reserve::DiskReserve;
+pub use self::sizes::SizeKey;
 use crate::SharedServer;
 
 /// The SLRUs that PostgreSQL empties at every start.
@@ -40,15 +42,16 @@ pub struct LocalFile {
     /// A hash of the path.
     pub(crate) id: u64,
     kind: LocalFileKind,
+    pub size_key: SizeKey,
 }
 
 impl LocalFile {
     fn new(path: &str, kind: LocalFileKind) -> Self {
-        Self { id: crc64_nvme(path.as_bytes()), kind }
+        Self { id: crc64_nvme(path.as_bytes()), kind, size_key: SizeKey::for_path(path) }
     }
 
     pub fn for_unlogged_relation(path: RelationPath) -> Self {
-        Self::new(&path.to_string(), LocalFileKind::Unlogged)
+        Self { size_key: SizeKey::for_relation(path), ..Self::new(&path.to_string(), LocalFileKind::Unlogged) }
     }
 
     pub fn is_notification_queue(self) -> bool {
@@ -202,7 +205,12 @@ impl SharedServer {
             self.record_change(file);
             result?;
         }
-        Ok(buffers.iter().map(|buffer| buffer.len()).sum())
+        let byte_count: usize = buffers.iter().map(|buffer| buffer.len()).sum();
+        // PostgreSQL does not measure an SLRU segment in order to read it.
+        if matches!(file.kind, LocalFileKind::Unlogged | LocalFileKind::Temporary) {
+            self.raise_min_file_size(file.size_key, offset + byte_count as u64, false)?;
+        }
+        Ok(byte_count)
     }
 
     /// Runs `remove_bytes`, which truncates or deletes `file`, and forgets the checksums of `removed_bytes`.
@@ -216,8 +224,10 @@ impl SharedServer {
         let _guard = self.lock_removals(file.id)?;
         // A copy that sees the new size must also see a change, and the next copy must see the final checksums.
         self.record_change(file);
+        let end_offset = removed_bytes.end.max(self.get_min_file_size(file.size_key)?);
+        self.lower_min_file_size(file.size_key, removed_bytes.start)?;
         remove_bytes()?;
-        self.clear_checksums(file.id, first_block..removed_bytes.end.div_ceil(PAGE_SIZE as u64) as u32)?;
+        self.clear_checksums(file.id, first_block..end_offset.div_ceil(PAGE_SIZE as u64) as u32)?;
         self.record_change(file);
         Ok(())
     }

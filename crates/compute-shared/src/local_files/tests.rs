@@ -95,3 +95,27 @@ fn chunks_of_one_bucket_are_independent_and_reused() {
     assert_eq!(set_checksum(4, 4), Ok(true));
     assert_eq!([1, 2, 3, 4].map(|file| server.list_checksums(file << 32, 0..1).unwrap()[0]), [1, 0, 3, 4]);
 }
+
+#[test]
+fn shortened_files_are_corruption() {
+    let server = TestServer::start();
+    let (local_file, file) = (LocalFile::parse("base/5/t3_16384").unwrap(), tempfile::NamedTempFile::new().unwrap());
+    let read_size =
+        |key| -> Result<u64> { Ok(server.read_verified_status(key, || rustix::fs::stat(file.path()))?.st_size as u64) };
+    (0..3).for_each(|block| write_page(&server, (local_file, file.as_file()), block, 1));
+    let truncate_file = || rustix::fs::ftruncate(file.as_file(), get_offset(2));
+    server.shrink_local_file(local_file, get_offset(2)..get_offset(3), truncate_file).unwrap();
+    assert_eq!(read_size(local_file.size_key), Ok(get_offset(2)));
+    // The smaller size has passed its check before.
+    write_page(&server, (local_file, file.as_file()), 2, 1);
+    truncate_file().unwrap();
+    assert_eq!(read_size(local_file.size_key).unwrap_err().kind, ErrorKind::Corruption);
+    assert!(!server.needs_restart());
+
+    let placeholder_key = LocalFile::parse("base/5/t3_16385").unwrap().size_key;
+    server.raise_min_file_size(placeholder_key, get_offset(2), true).unwrap();
+    assert_eq!(read_size(placeholder_key), Ok(get_offset(2)));
+    std::fs::remove_file(file.path()).unwrap();
+    assert_eq!(read_size(placeholder_key).unwrap_err().kind, ErrorKind::Corruption);
+    assert!(server.needs_restart());
+}

@@ -4,7 +4,7 @@ use std::cell::RefCell;
 use std::mem::ManuallyDrop;
 use std::os::fd::RawFd;
 
-use branchline_compute_shared::LocalFile;
+use branchline_compute_shared::{LocalFile, SizeKey};
 use branchline_postgres_format::RelationPath;
 use branchline_types::Lsn;
 
@@ -24,6 +24,16 @@ pub enum Descriptor {
     Temporary,
     /// Any other file in the data directory. It needs no sync, because a crash discards the directory.
     Disposable,
+}
+
+impl Descriptor {
+    pub fn get_size_key(self) -> Option<SizeKey> {
+        match self {
+            Self::Local(file) => Some(file.size_key),
+            Self::Relation(file) => Some(file.size_key),
+            _ => None,
+        }
+    }
 }
 
 #[derive(Default)]

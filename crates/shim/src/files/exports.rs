@@ -265,9 +265,9 @@ export_functions! {
                 let result = relation.allocate_pages(BorrowedFd::borrow_raw(descriptor), offset as u64, length as u64);
                 convert_result(result.map(|()| 0))
             }
-            Some(Descriptor::Local(_)) => {
-                let permission = check_growth(BorrowedFd::borrow_raw(descriptor), offset as u64, length as u64);
-                continue_call(permission, || syscall(libc::SYS_fallocate, descriptor, 0, offset, length))
+            Some(Descriptor::Local(local_file)) => {
+                let result = super::allocate_local_file(local_file, BorrowedFd::borrow_raw(descriptor), offset as u64, length as u64);
+                convert_result(result.map(|()| 0))
             }
             _ => syscall(libc::SYS_fallocate, descriptor, 0, offset, length),
         })
@@ -285,9 +285,16 @@ export_functions! {
         })
     }
 
+    fn [lseek, lseek64] (descriptor: c_int, offset: off_t, origin: c_int) -> off_t {
+        match get_descriptor(descriptor).and_then(Descriptor::get_size_key).filter(|_| (offset, origin) == (0, libc::SEEK_END)) {
+            Some(key) => convert_result(super::seek_to_verified_end(key, BorrowedFd::borrow_raw(descriptor))),
+            None => syscall(libc::SYS_lseek, descriptor, offset, origin),
+        }
+    }
+
     fn [ftruncate, ftruncate64] (descriptor: c_int, length: off_t) -> c_int {
         match get_descriptor(descriptor) {
-            Some(Descriptor::Relation(relation)) => match relation.truncate_file(length as u64) {
+            Some(Descriptor::Relation(relation)) => match relation.truncate_file(descriptor, length as u64) {
                 Ok(file) => syscall(libc::SYS_dup3, file.as_raw_fd(), descriptor, libc::O_CLOEXEC).min(0),
                 Err(error) => convert_result(Err(error)),
             },

@@ -19,7 +19,7 @@ use std::io::IoSlice;
 use std::mem::ManuallyDrop;
 use std::os::fd::BorrowedFd;
 
-use branchline_compute_shared::{FileError, LocalFile, PageReader};
+use branchline_compute_shared::{FileError, LocalFile, PageReader, SizeKey};
 use rustix::io::Errno;
 use rustix::process::{Pid, Signal, kill_process};
 
@@ -53,6 +53,21 @@ fn write_local_file(local_file: LocalFile, file: BorrowedFd, buffers: &[IoSlice]
         disk_reserve::check_reserve(reserve, file, offset, buffers.iter().map(|buffer| buffer.len() as u64).sum())?;
     }
     get_server().write_local_pages(local_file, file, buffers, offset)
+}
+
+fn allocate_local_file(local_file: LocalFile, file: BorrowedFd, offset: u64, byte_count: u64) -> CallResult<()> {
+    disk_reserve::check_growth(file, offset, byte_count)?;
+    rustix::fs::fallocate(file, rustix::fs::FallocateFlags::empty(), offset, byte_count)?;
+    Ok(get_server().raise_min_file_size(local_file.size_key, offset + byte_count, false)?)
+}
+
+/// Implements a seek to the end of a relation file, which is how PostgreSQL measures it.
+fn seek_to_verified_end(key: SizeKey, file: BorrowedFd) -> CallResult<usize> {
+    let size = rustix::fs::seek(file, rustix::fs::SeekFrom::End(0))?;
+    if get_server().is_size_verified(key, size) {
+        return Ok(size as usize);
+    }
+    Ok(get_server().read_verified_status(key, || rustix::fs::fstat(file))?.st_size as usize)
 }
 
 fn truncate_local_file(local_file: LocalFile, file: BorrowedFd, new_size: u64) -> CallResult<()> {

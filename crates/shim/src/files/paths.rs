@@ -6,7 +6,7 @@ use std::os::fd::{AsRawFd, OwnedFd};
 use std::os::unix::ffi::OsStringExt;
 use std::sync::OnceLock;
 
-use branchline_compute_shared::{Backend, FileClass, LocalFile, classify_new_file, load_slru_file};
+use branchline_compute_shared::{Backend, FileClass, FileError, LocalFile, SizeKey, classify_new_file, load_slru_file};
 use branchline_page_protocol::{encode_file_change, parse_slru_path};
 use branchline_postgres_format::{DatabaseDirectory, RelationPath};
 use branchline_types::{Error, Fork, ResultExt};
@@ -46,13 +46,21 @@ impl<'a> DataPath<'a> {
 }
 
 /// Returns `path`, or the placeholder that stands in for it if it is a virtual segment. It creates the placeholders of
-/// a fork on their first use.
+/// a fork on their first use, and verifies the file's size.
 pub fn locate_file(path: DataPath<'_>) -> CallResult<Cow<'_, CStr>> {
     let relation_path = path.parse_relation().inspect(|path| crate::replica::sizes::observe_fork(path.file.fork));
     let substitute = relation_path.map(|path| get_server().resolve_relation_path(path)).transpose()?.flatten();
     let convert_path =
         |path: std::path::PathBuf| CString::new(path.into_os_string().into_vec()).expect("the path has no NUL");
-    Ok(substitute.map_or(path.original.into(), |path| convert_path(path).into()))
+    let (located_path, size_key): (Cow<CStr>, _) = match substitute {
+        Some(substitute) => (convert_path(substitute).into(), Some(SizeKey::for_virtual_segment())),
+        None => (path.original.into(), relation_path.map(SizeKey::for_relation)),
+    };
+    match size_key.map(|key| get_server().read_verified_status(key, || fs::stat(&*located_path))) {
+        Some(Err(error @ FileError::Storage(_))) => Err(error),
+        // The caller's own system call reports any other error.
+        _ => Ok(located_path),
+    }
 }
 
 /// Prepares for a listing of `path`, and returns the directory to list.
@@ -142,7 +150,7 @@ fn open_virtual_segment(placeholder_path: &CStr, path: RelationPath) -> CallResu
         }
     };
     let file = rustix::io::fcntl_dupfd_cloexec(placeholder, 0)?;
-    set_descriptor(file.as_raw_fd(), Descriptor::Relation(RelationFile::new(path)));
+    set_descriptor(file.as_raw_fd(), Descriptor::Relation(RelationFile::for_virtual_segment(path)));
     Ok(file)
 }
 

@@ -2,19 +2,19 @@
 
 use std::io::{IoSlice, IoSliceMut};
 use std::ops::Range;
-use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd, RawFd};
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 
-use branchline_compute_shared::{Access, FileClass, LocalFile, Readahead, resolve_file_class};
+use branchline_compute_shared::{Access, Backend, FileClass, LocalFile, Readahead, SizeKey, resolve_file_class};
 use branchline_postgres_format::{BLOCKS_PER_SEGMENT_FILE, Page, PageHeader, RelationPath};
 use branchline_types::{Error, Fork, Key, PAGE_SIZE};
-use rustix::fs::{self, FallocateFlags, Mode, OFlags, Stat};
+use rustix::fs::{self, Mode, OFlags, Stat};
 
 use super::descriptors::{Descriptor, set_descriptor};
 use super::{CallResult, misses, use_page_reader};
 use crate::backend::{CurrentProcess, request_background_flush};
-use crate::postgres::log_page_image;
+use crate::postgres::{is_in_recovery, log_page_image};
 use crate::server::get_server;
 
 const PAGE_BYTES: u64 = PAGE_SIZE as u64;
@@ -40,6 +40,7 @@ pub fn ignore_advice_during<T>(operation: impl FnOnce() -> T) -> T {
 #[derive(Clone, Copy)]
 pub struct RelationFile {
     path: RelationPath,
+    pub size_key: SizeKey,
     readahead: Readahead,
     /// The file is a placeholder with at least `min_block_count` blocks while the server has `truncation_count`.
     min_block_count: u32,
@@ -60,10 +61,30 @@ fn count_blocks(status: &Stat) -> u32 {
     (status.st_size as u64 / PAGE_BYTES) as u32
 }
 
+/// An import of a damaged source can have stored a page whose LSN is beyond the WAL. Redo would skip every change of it.
+fn check_page_lsn(page: &Page) -> CallResult<()> {
+    let (server, page_lsn) = (get_server(), page.get_lsn());
+    if page_lsn <= server.get_committed_lsn() || page.is_new() || is_in_recovery() || server.is_released() {
+        return Ok(());
+    }
+    match CurrentProcess.get_wal_position() {
+        wal_lsn if page_lsn <= wal_lsn => Ok(()),
+        wal_lsn => Err(Error::corruption(format!(
+            "a page has the LSN {page_lsn}, which is beyond the WAL at {wal_lsn}, so its changes would be lost; the source of \
+            the import was damaged or had run pg_resetwal, and only a read replica reads such a page"
+        ))
+        .into()),
+    }
+}
+
 /// Forgets the pages of a file that is about to shrink to `new_size`.
 pub fn discard_tail(path: RelationPath, status: &Stat, new_size: u64) -> CallResult<()> {
     let kept_count = convert_to_blocks(0, new_size)?.end;
-    if FileClass::from_mode(status.st_mode) != FileClass::Local && kept_count < count_blocks(status) {
+    if FileClass::from_mode(status.st_mode) == FileClass::Local {
+        return Ok(());
+    }
+    get_server().lower_min_file_size(SizeKey::for_relation(path), new_size)?;
+    if kept_count < count_blocks(status) {
         let first_block = path.segment * BLOCKS_PER_SEGMENT_FILE;
         let blocks = first_block + kept_count..first_block.saturating_add(count_blocks(status));
         get_server().discard_pages(path, blocks, &CurrentProcess)?;
@@ -73,7 +94,12 @@ pub fn discard_tail(path: RelationPath, status: &Stat, new_size: u64) -> CallRes
 
 impl RelationFile {
     pub fn new(path: RelationPath) -> Self {
-        Self { path, readahead: Readahead::default(), min_block_count: 0, truncation_count: 0 }
+        let size_key = SizeKey::for_relation(path);
+        Self { path, size_key, readahead: Readahead::default(), min_block_count: 0, truncation_count: 0 }
+    }
+
+    pub fn for_virtual_segment(path: RelationPath) -> Self {
+        Self { size_key: SizeKey::for_virtual_segment(), ..Self::new(path) }
     }
 
     fn get_local_file(&self) -> LocalFile {
@@ -87,7 +113,7 @@ impl RelationFile {
     /// Returns the file's block count, or `None` if it has turned out to be an ordinary file. `needs_class` tells
     /// whether the access depends on the difference.
     fn inspect_file(&self, file: BorrowedFd, needs_class: impl FnOnce(u32) -> bool) -> CallResult<Option<u32>> {
-        let status = fs::fstat(file)?;
+        let status = get_server().read_verified_status(self.size_key, || fs::fstat(file))?;
         let class = match FileClass::from_mode(status.st_mode) {
             FileClass::Undecided if needs_class(count_blocks(&status)) => {
                 resolve_file_class(self.path.file.relation, &CurrentProcess)?
@@ -138,6 +164,10 @@ impl RelationFile {
             let next_keys = (next_blocks.start..next_blocks.end.min(block_count)).map(|block| self.get_key(block));
             let earlier_miss_count = reader.get_unpredicted_miss_count();
             reader.read_ahead(first_key, &mut pages, next_keys, access, &CurrentProcess)?;
+            // Only whole images of a free-space map are logged, which replace a page whatever its LSN.
+            if self.path.file.fork != Fork::FreeSpaceMap {
+                pages.iter().try_for_each(|page| check_page_lsn(page))?;
+            }
             // Readahead serves a sequential run at a lower cost than a lookahead in the index.
             if reader.get_unpredicted_miss_count() > earlier_miss_count
                 && access == Access::Random
@@ -185,6 +215,7 @@ impl RelationFile {
         // Only the holder of the relation's extension lock gets here, so the file cannot have grown meanwhile.
         if blocks.end > block_count {
             fs::ftruncate(file, u64::from(blocks.end) * PAGE_BYTES)?;
+            get_server().raise_min_file_size(self.size_key, u64::from(blocks.end) * PAGE_BYTES, true)?;
             request_background_flush();
             if self.path.file.fork == Fork::Init {
                 crate::init_forks::record_extension(self.path.file.relation);
@@ -195,8 +226,7 @@ impl RelationFile {
 
     pub fn allocate_pages(self, file: BorrowedFd, offset: u64, byte_count: u64) -> CallResult<()> {
         let Some(block_count) = self.inspect_file(file, |_| false)? else {
-            super::disk_reserve::check_growth(file, offset, byte_count)?;
-            return Ok(fs::fallocate(file, FallocateFlags::empty(), offset, byte_count)?);
+            return super::allocate_local_file(self.get_local_file(), file, offset, byte_count);
         };
         let blocks = convert_to_blocks(offset, byte_count)?;
         let first_new_block = blocks.start.max(block_count);
@@ -204,8 +234,8 @@ impl RelationFile {
         self.write_pages(file, &zero_pages, u64::from(first_new_block) * PAGE_BYTES, false).map(drop)
     }
 
-    /// Returns the file that must replace PostgreSQL's descriptor.
-    pub fn truncate_file(self, new_size: u64) -> CallResult<OwnedFd> {
+    /// Returns the file that must replace PostgreSQL's descriptor, which is no longer that of a virtual segment.
+    pub fn truncate_file(self, descriptor: RawFd, new_size: u64) -> CallResult<OwnedFd> {
         // The descriptor may be of a virtual segment. Other backends reopen the relation after a truncation.
         get_server().materialize_fork(self.path.file)?;
         let own_file = fs::open(self.path.to_string(), OFlags::WRONLY | OFlags::CLOEXEC, Mode::empty())?;
@@ -216,6 +246,7 @@ impl RelationFile {
             _ => fs::ftruncate(&own_file, new_size)?,
         }
         get_server().record_truncation();
+        set_descriptor(descriptor, Descriptor::Relation(Self::new(self.path)));
         Ok(own_file)
     }
 }
