@@ -236,6 +236,7 @@ impl ServerDirectory {
         self.open_path(relative_path, OFlags::WRONLY | OFlags::CREATE | OFlags::TRUNC)
     }
 
+    /// A running server could read a part of `contents`, so its files need `replace_file`.
     pub fn write_file(&self, relative_path: &str, contents: &[u8]) -> Result<()> {
         Ok(self.create_file(relative_path)?.write_all(contents)?)
     }

@@ -54,6 +54,7 @@ mod metrics;
 mod monitor;
 mod owner_role;
 mod pacer;
+mod pending_settings;
 mod poll_timer;
 mod postmaster;
 mod primary;

@@ -7,7 +7,6 @@ use branchline_compute_shared::DiskReserve;
 use branchline_metadata::TableCache;
 use branchline_metadata::records::{ComputeState, DatabaseRecord};
 use branchline_types::{BranchId, Error, Timestamp};
-use rustix::process::Signal;
 
 use crate::cluster_client::ClusterClient;
 use crate::hung_processes::{run_unless_hung, wait_for_hung_process};
@@ -17,9 +16,10 @@ use crate::poll_timer::wait_for_next_poll;
 use crate::primary::Primary;
 use crate::server::Server;
 use crate::status::StatusPublisher;
-use crate::{backpressure, duties, owner_role, settings};
+use crate::{backpressure, duties, owner_role};
 
 const PROBE_INTERVAL: Duration = Duration::from_secs(5);
+const SETTINGS_RETRY_DELAY: Duration = Duration::from_secs(1);
 const LEASE_POLL_INTERVAL: Duration = Duration::from_millis(500);
 const LEASE_LOSS_TIMEOUT: Duration = Duration::from_secs(2);
 /// A postmaster only forks, so slow storage does not delay it.
@@ -123,15 +123,16 @@ pub async fn wait_for_hang(server: &Server, status: &StatusPublisher) -> Error {
 
 /// A setting that needs a restart takes effect at the next start or swap.
 pub async fn follow_settings(databases: &TableCache<DatabaseRecord>, branch: BranchId, server: &Server) {
-    let mut current = server.user_settings.clone();
     loop {
-        let get_changed = |record: &DatabaseRecord| (record.settings != current).then(|| record.settings.clone());
-        current = databases
+        let get_changed = |record: &DatabaseRecord| {
+            (record.settings != *server.reloaded_settings.lock()).then(|| record.settings.clone())
+        };
+        let settings = databases
             .wait_for_prefix(&branch.get_database(), |cache| get_changed(&*cache.get_record(&branch.get_database())?))
             .await;
-        match settings::write_settings(&server.directory, &current) {
-            Ok(()) => server.postmaster.send_signal(Signal::HUP),
-            Err(error) => tracing::warn!(%error, "the database's new settings were not applied"),
+        if let Err(error) = server.reload_settings(&settings) {
+            tracing::warn!(%error, "the database's new settings are not applied yet");
+            tokio::time::sleep(SETTINGS_RETRY_DELAY).await;
         }
     }
 }

@@ -12,6 +12,7 @@ use branchline_types::{BranchId, Error, ErrorKind, LogPosition, Result, ResultEx
 use tokio::time::{sleep, timeout};
 
 use crate::cluster_client::ClusterClient;
+use crate::dependencies::{check_host_collations, check_server_collations};
 use crate::duties::RoutePolicy;
 use crate::fast_shutdown::run_fast_shutdown;
 use crate::hot_set::HotSetPublisher;
@@ -48,6 +49,7 @@ pub struct Primary {
 impl Primary {
     /// Takes over the log and starts PostgreSQL at its end, with no recovery.
     pub async fn start(factory: &ServerFactory, spec: &ServerSpec) -> Result<Self> {
+        check_host_collations(&factory.cluster, spec)?;
         let mut stopwatch = Stopwatch::start();
         let prefetch = StatePrefetch::start(&factory.cluster, spec.branch);
         let writer = WalWriter::open(&factory.cluster.log, spec.branch, spec.compute.id).await?;
@@ -252,7 +254,12 @@ async fn start_server(
         stopwatch.finish_phase("files");
         route_policy.apply_to_server(&prepared.shared)?;
         writer.attach_server(&prepared.shared, start.end).await?;
-        prepared.start_postgres(&[]).await
+        let server = prepared.start_postgres(&[]).await?;
+        tokio::select! {
+            result = check_server_collations(records, branch, &server, Some(first_lsn)) => result,
+            error = server.postmaster.wait_for_stopped_start() => Err(error),
+        }
+        .map(|()| server)
     };
     let server = match (start_postgres.await, snapshot) {
         (Ok(started), Some(snapshot)) => {

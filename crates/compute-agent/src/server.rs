@@ -6,6 +6,7 @@ use std::time::Duration;
 use branchline_compute_shared::SharedServer;
 use branchline_metadata::records::DatabaseRecord;
 use branchline_types::{BranchId, PAGE_SIZE, Result};
+use rustix::process::Signal;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::admin::AdminSessions;
@@ -19,7 +20,7 @@ use crate::postmaster::Postmaster;
 use crate::records::Records;
 use crate::routes::RouteTable;
 use crate::server_logs::BranchLog;
-use crate::settings::Settings;
+use crate::settings::{Settings, write_settings};
 use crate::unlogged::{Staging, UnloggedFiles, UnloggedSender};
 use crate::wal_service::WalService;
 
@@ -96,6 +97,8 @@ pub struct Server {
     pub wal_service: WalService,
     /// The database's settings at the start.
     pub user_settings: Settings,
+    /// The database's settings in the configuration file.
+    pub reloaded_settings: parking_lot::Mutex<Settings>,
     /// The names of the settings without which the server had to start.
     pub ignored_settings: Vec<String>,
     /// The grant ID of the token that has a login. It is held while that login is created or revoked.
@@ -118,6 +121,17 @@ pub struct Server {
 }
 
 impl Server {
+    /// Does nothing if the configuration file has `settings` already. After an error, the file is unchanged.
+    pub fn reload_settings(&self, settings: &Settings) -> Result<()> {
+        let mut reloaded_settings = self.reloaded_settings.lock();
+        if *reloaded_settings != *settings {
+            write_settings(&self.directory, settings)?;
+            reloaded_settings.clone_from(settings);
+            self.postmaster.send_signal(Signal::HUP);
+        }
+        Ok(())
+    }
+
     /// Starts the allocation of huge pages if it is due, and returns whether it is in progress.
     pub fn poll_huge_pages(&self, written_wal_bytes: u64) -> bool {
         let statistics = self.shared.get_statistics();

@@ -307,6 +307,7 @@ impl PreparedServer<'_> {
             emptied_relation_count: Default::default(),
             wal_service,
             huge_pages: HugePages::new(shared_buffer_bytes),
+            reloaded_settings: database.settings.clone().into(),
             user_settings: database.settings,
             ignored_settings: ignored_settings.list_names(),
             requirements: Default::default(),

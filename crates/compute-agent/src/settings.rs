@@ -126,13 +126,13 @@ pub fn format_configuration(user_settings: &Settings) -> Result<String> {
 }
 
 pub fn write_settings(directory: &ServerDirectory, user_settings: &Settings) -> Result<()> {
-    directory.write_file(CONFIGURATION_PATH, format_configuration(user_settings)?.as_bytes())
+    directory.replace_file(CONFIGURATION_PATH, format_configuration(user_settings)?.as_bytes())
 }
 
 /// Without `accepts_clients`, only the agent can log in.
 pub fn write_login_rules(directory: &ServerDirectory, accepts_clients: bool) -> Result<()> {
     let client_rules = if accepts_clients { CLIENT_HBA_RULES } else { "" };
-    directory.write_file("pg_hba.conf", format!("{LOCAL_HBA_RULES}{client_rules}").as_bytes())
+    directory.replace_file("pg_hba.conf", format!("{LOCAL_HBA_RULES}{client_rules}").as_bytes())
 }
 
 pub fn write_configuration(directory: &ServerDirectory, user_settings: &Settings) -> Result<()> {

@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::path::Path;
 
-use branchline_metadata::records::{BranchRecord, CollationChangeRecord, ComputeRecord};
+use branchline_metadata::records::{BranchRecord, CollationChangeRecord, ComputeRecord, RequirementsRecord};
 use branchline_rpc::calls::dependencies::{
     DEPENDENCY_CALL_TIMEOUT, ListRequirements, PresumeRequirements, ProbeDependencies,
 };
@@ -121,6 +121,20 @@ pub async fn probe_host(
     let call =
         ProbeDependencies { directory: directory.map(Path::to_owned), dependencies: list_dependencies(requirements) };
     controller.call_node(node, &call, DEPENDENCY_CALL_TIMEOUT).await
+}
+
+/// Returns the record with which servers of `branch` may start under the collation versions of `directory` on `node`, unless
+/// the current one allows that.
+pub async fn accept_collation_versions(
+    controller: &Controller,
+    branch: &BranchRecord,
+    node: &NodeName,
+    directory: Option<&Path>,
+) -> Result<Option<RequirementsRecord>> {
+    let recorded = get_recorded_requirements(controller, branch);
+    let (versions, mut requirements) = (probe_host(controller, node, directory, &recorded).await?, recorded.clone());
+    requirements.iter_mut().for_each(|requirement| requirement.accept_version(&versions));
+    Ok((requirements != recorded).then_some(RequirementsRecord { branch: branch.id, requirements }))
 }
 
 /// The hosts to which a planned change may move servers, from the most preferred.

@@ -91,8 +91,21 @@ impl Requirement {
             .then(|| self.describe_mismatch(&self.server_version))
     }
 
+    /// Returns `None` unless `host` is known to sort by another version than the branch's last server did.
+    pub fn describe_version_change(&self, host: &HostVersions) -> Option<String> {
+        let version = self.find_version(host)?;
+        (self.compare_version(version) == Mismatch::CollationVersion).then(|| self.describe_mismatch(version))
+    }
+
+    /// Makes the collation version of `host` the one that later servers need.
+    pub fn accept_version(&mut self, host: &HostVersions) {
+        if self.describe_version_change(host).is_some() {
+            self.server_version = self.find_version(host).cloned().flatten();
+        }
+    }
+
     /// Returns `None` if `host` was not probed for the dependency.
-    fn find_version<'a>(&self, host: &'a HostVersions) -> Option<&'a HostVersion> {
+    pub fn find_version<'a>(&self, host: &'a HostVersions) -> Option<&'a HostVersion> {
         host.iter().find(|(dependency, _)| *dependency == self.dependency).map(|(_, version)| version)
     }
 

@@ -6,7 +6,8 @@ use std::path::Path;
 use std::process::Command;
 
 use branchline_local_cluster::Role;
-use branchline_metadata::records::{HostVersionsRecord, RequirementsRecord};
+use branchline_metadata::Transaction;
+use branchline_metadata::records::{ComputeState, ComputeStatusRecord, HostVersionsRecord, RequirementsRecord};
 use branchline_runtime::{create_postgres_temp_directory, install_postgres, run_command};
 use tempfile::TempDir;
 
@@ -257,12 +258,66 @@ async fn unplanned_starts_prefer_matching_hosts() {
     }
     assert_eq!(cluster.read_metric(Role::Controller, "branchline_mismatched_servers").await, 0.0);
 
-    for is_last_matching_host in [false, true] {
-        let node = cluster.get_compute("shop").await.unwrap().node;
-        cluster.kill_nodes(&[&node]).await;
-        let has_moved = async || cluster.get_compute("shop").await.is_some_and(|compute| compute.node != node);
-        wait_until("the server has failed over", has_moved).await;
-        assert_eq!(cluster.get_compute("shop").await.unwrap().node == OTHER_HOST, is_last_matching_host);
-    }
+    let node = cluster.get_compute("shop").await.unwrap().node;
+    cluster.kill_nodes(&[&node]).await;
+    let has_moved = async || cluster.get_compute("shop").await.is_some_and(|compute| compute.node != node);
+    wait_until("the server has failed over", has_moved).await;
+    let last_matching_host = cluster.get_compute("shop").await.unwrap().node;
+    assert_ne!(last_matching_host, OTHER_HOST);
+
+    cluster.kill_nodes(&[&last_matching_host]).await;
+    wait_for_refused_start(&cluster, "shop").await;
     assert!(cluster.read_metric(Role::Controller, "branchline_mismatched_servers").await >= 1.0);
+    cluster.run_json(&["swap", "shop", "--accept-collation-change"]).await;
+    assert_eq!(cluster.get_compute("shop").await.unwrap().node, OTHER_HOST);
+    cluster.run_sql("shop", "REINDEX TABLE labels").await;
+}
+
+async fn wait_for_refused_start(cluster: &TestCluster, branch: &str) {
+    let metadata = cluster.open_metadata();
+    let is_refused = async || {
+        metadata.list_records::<ComputeStatusRecord>(&()).await.unwrap().iter().any(|status| {
+            matches!(&status.state, ComputeState::Failed { message } if message.contains("--accept-collation-change"))
+        })
+    };
+    wait_until("the start is refused", is_refused).await;
+    assert!(cluster.get_compute(branch).await.is_none_or(|compute| compute.node != OTHER_HOST));
+}
+
+#[tokio::test]
+async fn collation_that_no_record_has_waits_for_matching_host() {
+    let installation = create_other_installation();
+    let cluster = start_with_other_host("2", installation.path()).await;
+    cluster
+        .run_sql("shop", "CREATE TABLE labels (name text); CREATE INDEX ON labels ((name COLLATE unicode < 'm'))")
+        .await;
+    wait_for_requirements_record(&cluster).await;
+    cluster.kill_nodes(&["compute-agent-2"]).await;
+    // The primary could have failed before it wrote the record.
+    let metadata = cluster.open_metadata();
+    for record in metadata.list_records::<RequirementsRecord>(&()).await.unwrap() {
+        let deletion = Transaction::new().delete_record::<RequirementsRecord>(&record.branch);
+        metadata.commit_transaction(deletion).await.unwrap();
+    }
+    wait_for_refused_start(&cluster, "shop").await;
+    cluster.start_node("compute-agent-2").await;
+    let has_returned = async || cluster.get_compute("shop").await.is_some_and(|compute| compute.node != OTHER_HOST);
+    wait_until("the server runs on the matching host", has_returned).await;
+}
+
+#[tokio::test]
+async fn stopped_branches_start_after_accepted_collation_change() {
+    let (cluster, installation) = (TestCluster::start().await, create_other_installation());
+    cluster.create_database("shop", &[]).await;
+    cluster.run_sql("shop", CREATE_LABELS).await;
+    wait_for_requirements_record(&cluster).await;
+    for branch in ["shop/first", "shop/second"] {
+        cluster.run_json(&["branch", "create", branch]).await;
+    }
+    let flag = format!("--postgres={}", installation.path().display());
+    cluster.run_json(&["swap", "shop", &flag, "--accept-collation-change"]).await;
+    // It keeps the first installation, but inherits the record of the second.
+    cluster.run_sql("shop/first", "TABLE labels").await;
+    cluster.run_json(&["swap", "--all", &flag, "--accept-collation-change"]).await;
+    cluster.run_sql("shop/second", "TABLE labels").await;
 }

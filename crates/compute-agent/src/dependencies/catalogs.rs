@@ -14,7 +14,7 @@ use super::host::{has_libc_locale, has_library, list_library_files};
 use crate::admin::{AdminSessions, FIRST_NORMAL_OID, query_json};
 
 /// A client's lock on a catalog can block both a login and the queries.
-const FIRST_LOGIN_TIMEOUT: Duration = Duration::from_secs(3);
+pub(super) const FIRST_LOGIN_TIMEOUT: Duration = Duration::from_secs(3);
 const DATABASE_TIMEOUT: Duration = Duration::from_secs(8);
 const MAX_CONCURRENT_DATABASES: usize = 2;
 const LIBRARY_PATH_COLUMNS: &str =
@@ -55,7 +55,7 @@ pub fn build_library_query(min_function_oid: u32) -> String {
     )
 }
 
-async fn limit_duration<T>(duration: Duration, listing: impl Future<Output = Result<T>>) -> Result<T> {
+pub(super) async fn limit_duration<T>(duration: Duration, listing: impl Future<Output = Result<T>>) -> Result<T> {
     let build_error = |_| Error::unavailable(format!("the catalogs did not answer within {duration:?}"));
     timeout(duration, listing).await.map_err(build_error)?
 }
@@ -165,7 +165,7 @@ async fn list_libraries(session: &Client, database: &CatalogText) -> Result<Vec<
     Ok(names.iter().map(describe_library).collect())
 }
 
-async fn list_collations(session: &Client, database: &str, query: &str) -> Result<Vec<Requirement>> {
+pub(super) async fn list_collations(session: &Client, database: &str, query: &str) -> Result<Vec<Requirement>> {
     let mut requirements = Vec::new();
     for collation in query_json::<Vec<Collation>>(session, query).await? {
         let Collation { is_icu, locale, catalog_version, server_version, indexes } = collation;

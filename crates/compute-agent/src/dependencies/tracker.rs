@@ -85,10 +85,19 @@ fn has_collation_change(previous: &[Requirement], current: &[Requirement]) -> bo
 
 /// Returns whether the branch has any requirement.
 async fn record_requirements(records: &Records, branch: &BranchRecord, server: &Server) -> Result<bool> {
-    let mut requirements = server.requirements.list_requirements(server).await?;
+    let requirements = server.requirements.list_requirements(server).await?;
     if let Some(reason) = requirements.iter().find_map(|requirement| requirement.presumption_reason.as_ref()) {
         return Err(Error::unavailable(reason));
     }
+    let has_requirements = !requirements.is_empty();
+    store_requirements(records, branch, requirements).await.map(|()| has_requirements)
+}
+
+pub(super) async fn store_requirements(
+    records: &Records,
+    branch: &BranchRecord,
+    mut requirements: Vec<Requirement>,
+) -> Result<()> {
     // Many databases can have the same requirement, and placement needs only one of them.
     if requirements.len() > MAX_RECORDED_COUNT {
         let get_key = |requirement: &Requirement| (requirement.dependency.clone(), requirement.catalog_version.clone());
@@ -96,7 +105,6 @@ async fn record_requirements(records: &Records, branch: &BranchRecord, server: &
         requirements.dedup_by_key(|requirement| get_key(requirement));
         requirements.truncate(MAX_RECORDED_COUNT);
     }
-    let is_empty = requirements.is_empty();
     let stored = records.dependencies.find_requirements(branch);
     let previous = stored.as_ref().map_or(&[][..], |stored| &stored.requirements);
     if previous != requirements {
@@ -107,15 +115,18 @@ async fn record_requirements(records: &Records, branch: &BranchRecord, server: &
         let transaction = transaction.put_record(&RequirementsRecord { branch: branch.id, requirements });
         records.metadata.commit_transaction(transaction).await?;
     }
-    Ok(!is_empty)
+    Ok(())
 }
 
-/// Keeps the `RequirementsRecord` of a primary's branch current. A token's branch only inherits, because every host probes
-/// what is recorded. So does a template's copy, whose hash function is temporary.
+/// A token's branch only inherits, because every host probes what is recorded. So does a template's copy, whose hash function
+/// is temporary.
+pub(super) fn has_own_requirements(branch: &BranchRecord) -> bool {
+    branch.owner.is_none() && !branch.is_internal()
+}
+
+/// Keeps the `RequirementsRecord` of a primary's branch current.
 pub async fn publish_requirements(records: &Records, branch: BranchId, server: &Server) {
-    let Some(branch) =
-        records.branches.get_record(&branch).filter(|branch| branch.owner.is_none() && !branch.is_internal())
-    else {
+    let Some(branch) = records.branches.get_record(&branch).filter(|branch| has_own_requirements(branch)) else {
         return;
     };
     let (mut recorded_count, mut expiry_time) = (0, Some(Instant::now() + START_DELAY));

@@ -7,7 +7,9 @@
 use std::sync::OnceLock;
 
 use branchline_log::LogClient;
-use branchline_metadata::records::{ComputeRecord, ComputeSpec, ComputeStatusRecord, EventKind, EventRecord, NodeRole};
+use branchline_metadata::records::{
+    ComputeRecord, ComputeSpec, ComputeStatusRecord, DatabaseRecord, EventKind, EventRecord, NodeRole,
+};
 use branchline_rpc::calls::swap_timeouts::PROMOTION_TIMEOUT;
 use branchline_types::{BranchId, ComputeId, Error, Result};
 use bytes::Bytes;
@@ -18,8 +20,10 @@ use super::feed::{INTERRUPTED_DROP_SQL, WalTail};
 use super::promotion::end_recovery;
 use super::server::Standby;
 use crate::admin::query_json;
+use crate::dependencies::check_server_collations;
 use crate::duties::RoutePolicy;
 use crate::owner_role::StartLoginCheck;
+use crate::pending_settings::list_pending_settings;
 use crate::primary::{Primary, prepare_for_clients};
 use crate::records::Records;
 use crate::server_factory::StandbyKind;
@@ -52,8 +56,13 @@ impl Standby {
                     incarnation.start_lsn
                 )));
             }
-            let load_policy = RoutePolicy::load(records, branch);
-            tokio::try_join!(load_policy, feed.wait_for_replay(end.lsn))?.0.apply_to_server(&server.shared)?;
+            // This host's cache of the settings can be behind that of the failed primary's host.
+            let database_id = branch.get_database();
+            let load_database = records.metadata.get_required::<DatabaseRecord>(&database_id);
+            let (policy, database, ()) =
+                tokio::try_join!(RoutePolicy::load(records, branch), load_database, feed.wait_for_replay(end.lsn))?;
+            policy.apply_to_server(&server.shared)?;
+            server.reload_settings(&database.settings)?;
             // Replay can have ended the session that the standby opened at its start.
             let session = server.admin.open_session().await?;
             if query_json(&session, INTERRUPTED_DROP_SQL).await? || !self.has_left_first_page() {
@@ -63,6 +72,11 @@ impl Standby {
             if lacks_timeline || feed.get_progress().has_unlogged_snapshot {
                 return Err(Error::unavailable("a replica has no timeline for an archiver, and no unlogged relations"));
             }
+            // A replica outlives the swaps that apply such settings, and could turn archiving or commit timestamps off.
+            if let Some(setting) = list_pending_settings(&session).await?.iter().find(|setting| !setting.is_managed) {
+                return Err(Error::unavailable(format!("only a new server gets the current {}", setting.name)));
+            }
+            check_server_collations(records, branch, server, Some(end.lsn)).await?;
             tracing::debug!(target: "swap_step", step = "failover_promotion");
             end_recovery(server, feed, &writer, &session, end, &mut stopwatch).await?;
             server.report_emptied_relations().await?;

@@ -20,6 +20,7 @@ use super::maintenance::{Restarts, advance_reader_pin, leave_first_page};
 use super::server::Standby;
 use super::writer_streams::WriterStreams;
 use crate::blocking::run_blocking;
+use crate::dependencies::check_server_collations;
 use crate::duties::follow_access_rules;
 use crate::monitor::{follow_settings, wait_for_hang};
 use crate::owner_role::wait_for_stale_login;
@@ -130,6 +131,7 @@ impl ReadReplica<'_> {
         mut activity: watch::Receiver<Option<Activity>>,
     ) -> Result<Infallible> {
         let (cluster, branch, server) = (&self.factory.cluster, self.spec.branch, &standby.server);
+        let mut checked_revision = None;
         let own_limits: [u32; 5] = server.admin.query_shared_session(LIMITS_SQL).await?;
         activity.changed().await.expect("the caller holds the sender");
         let get_activity = || activity.borrow().expect("the first poll has ended");
@@ -141,6 +143,12 @@ impl ReadReplica<'_> {
             let Activity { xmin, client_count } = get_activity();
             streams.set_xmin(xmin);
             streams.update_streams(&cluster.records, branch)?;
+            let requirements = cluster.records.branches.get_record(&branch);
+            let requirements = requirements.and_then(|record| cluster.records.dependencies.find_requirements(&record));
+            let revision = requirements.map(|record| record.revision);
+            if std::mem::replace(&mut checked_revision, revision) != revision {
+                check_server_collations(&cluster.records, branch, server, None).await?;
+            }
             let is_current = measure_wait(server.shared.clone(), CHECK_INTERVAL).await?.is_some();
             let read_index = streams.get_latest_read_index();
             standby.observe_head(read_index);

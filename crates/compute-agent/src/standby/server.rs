@@ -145,6 +145,10 @@ impl Standby {
     pub async fn start(factory: &ServerFactory, spec: &ServerSpec, kind: StandbyKind) -> Result<Self> {
         let started_at = Instant::now();
         let cluster = &factory.cluster;
+        // The predecessor checks a replacement, whose swap may accept a change.
+        if kind != StandbyKind::Replacement {
+            crate::dependencies::check_host_collations(cluster, spec)?;
+        }
         let incarnation = cluster.log.get_incarnation(spec.branch);
         let start = cluster.log.get_head(spec.branch).await?;
         let pin = ReaderPinRecord { branch: spec.branch, holder: spec.compute.id, lsn: start.lsn };

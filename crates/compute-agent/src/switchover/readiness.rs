@@ -11,7 +11,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::locks::{LockWaits, sample_lock_waits};
 use super::processes::Processes;
-use crate::admin::query_json;
+use crate::pending_settings::list_pending_settings;
 use crate::primary::Primary;
 use crate::server::Server;
 use crate::slots;
@@ -75,11 +75,9 @@ pub async fn check_unlogged_count(server: &Server, is_forced: bool) -> Result<()
 
 /// Only a requested swap may apply a setting that needs a restart.
 async fn check_pending_settings(server: &Server) -> Result<()> {
-    // Reading the files marks the settings that no reload has seen.
-    let query = "SELECT to_json(ARRAY(SELECT name FROM pg_show_all_settings()
-        WHERE (SELECT count(*) >= 0 FROM pg_show_all_file_settings()) AND pending_restart))";
-    let listing = async { query_json::<Vec<String>>(&server.admin.open_session().await?, query).await };
-    let names = timeout(CALL_TIMEOUT, listing).await.map_err(Error::unavailable)??;
+    let listing = async { list_pending_settings(&server.admin.open_session().await?).await };
+    let settings = timeout(CALL_TIMEOUT, listing).await.map_err(Error::unavailable)??;
+    let names: Vec<_> = settings.into_iter().map(|setting| setting.name).collect();
     if names.is_empty() {
         return Ok(());
     }

@@ -2,8 +2,10 @@
 
 use std::path::PathBuf;
 
-use branchline_metadata::Transaction;
-use branchline_metadata::records::{BranchRecord, InstallationRecord, NodeRole};
+use branchline_metadata::records::{
+    BranchRecord, CollationChangeRecord, InstallationRecord, NodeRole, RequirementsRecord,
+};
+use branchline_metadata::{Transaction, Versioned};
 use branchline_rpc::calls::agent::CheckInstallation;
 use branchline_types::{Error, Result, ResultExt};
 use futures::future::try_join_all;
@@ -12,7 +14,7 @@ use super::PREPARATION_TIMEOUT;
 use crate::api::Installation;
 use crate::controller::Controller;
 use crate::dependencies::list_agents;
-use crate::dependency_checks::Destinations;
+use crate::dependency_checks::{Destinations, accept_collation_versions};
 use crate::records::RequestRecord;
 use crate::request::RequestId;
 
@@ -64,6 +66,28 @@ async fn check_default_installation(controller: &Controller, installation: &Inst
     check_agents(controller, installation).await
 }
 
+/// Returns the records that let the stopped ones of `branches` start with the collation versions of `installation`, if it accepts
+/// them. A running branch needs its swap, and one without a record inherits the result.
+async fn accept_stopped_branches(
+    controller: &Controller,
+    installation: &Installation,
+    branches: &[Versioned<BranchRecord>],
+) -> Result<Vec<RequirementsRecord>> {
+    let mut records = Vec::new();
+    let Some(node) = list_agents(controller).pop().filter(|_| installation.accept_collation_change) else {
+        return Ok(records);
+    };
+    for branch in branches {
+        if controller.dependencies.requirements.get_record(&branch.id).is_some()
+            && controller.computes.get_record(&branch.id).is_none()
+        {
+            let directory = Some(installation.postgres_directory.as_path());
+            records.extend(accept_collation_versions(controller, branch, &node, directory).await?);
+        }
+    }
+    Ok(records)
+}
+
 pub async fn set_default_installation(
     controller: &Controller,
     request: &RequestId,
@@ -95,6 +119,11 @@ pub async fn set_default_installation(
         let Some(max_bytes) = sizes.max() else {
             return request.commit_once(controller, COMPLETION_STEP, || async { Ok((Transaction::new(), ())) }).await;
         };
+        for record in accept_stopped_branches(controller, installation, &branches).await? {
+            let change = CollationChangeRecord { database: record.branch.get_database() };
+            let transaction = begin_transaction().require_present::<BranchRecord>(&record.branch);
+            request.commit_transaction(controller, transaction.put_record(&record).put_record(&change)).await?;
+        }
         let batch_size = MAX_BATCH_BYTES / (max_bytes + directory.as_os_str().len());
         for batch in branches.chunks(batch_size.clamp(1, Transaction::MAX_OPERATION_COUNT / 2)) {
             let transaction = batch.iter().fold(begin_transaction(), |transaction, branch| {

@@ -31,7 +31,7 @@ use self::switchover::Switchover;
 use crate::api::{SwapCompute, SwapSummary};
 use crate::controller::{Controller, RETRY_DELAY, retry_until_timeout};
 use crate::dependencies;
-use crate::dependency_checks::Destinations;
+use crate::dependency_checks::{Destinations, accept_collation_versions};
 use crate::placement::{self, Priority};
 use crate::request::RequestId;
 use crate::reservations::CacheDemand;
@@ -116,8 +116,23 @@ async fn run_swap(
             .await?,
         ),
     };
+    if options.accept_collation_change && matches!(plan, SwapPlan::Switch) {
+        record_accepted_versions(controller, branch).await?;
+    }
     computes::wait_for_compute(controller, branch).await?;
     Ok(summary)
+}
+
+/// Lets the successors of a switch's new server start. Until the switch, the old server's versions had to stay in force.
+async fn record_accepted_versions(controller: &Controller, branch: BranchId) -> Result<()> {
+    let compute = controller.metadata.get_required::<ComputeRecord>(&branch).await?;
+    let (spec, branch_record) = (compute.get_primary(), names::get_live_branch(controller, branch).await?);
+    let directory = spec.postgres_directory.as_deref();
+    if let Some(record) = accept_collation_versions(controller, &branch_record, &spec.node, directory).await? {
+        let transaction = Transaction::new().require_present::<BranchRecord>(&branch).put_record(&record);
+        controller.metadata.commit_transaction(transaction).await?;
+    }
+    Ok(())
 }
 
 #[derive(Serialize, Deserialize)]
@@ -174,7 +189,7 @@ async fn build_assignment(
     let old = current.as_ref().map(|current| current.get_primary());
     let spec = choose_spec(controller, &branch_record, old, standby, is_serving, options).await?;
     let mut id = spec.id;
-    let node = spec.node.clone();
+    let (node, directory) = (spec.node.clone(), spec.postgres_directory.clone());
     let (transaction, plan) = match &current {
         Some(checked) if is_serving => {
             prepare_primary(controller, checked).await;
@@ -194,6 +209,12 @@ async fn build_assignment(
     let mut transaction = placement::require_undrained(controller, transaction, &node).await?;
     if options.accept_collation_change {
         transaction = transaction.put_record(&CollationChangeRecord { database: branch.get_database() });
+        if !is_serving
+            && let Some(record) =
+                accept_collation_versions(controller, &branch_record, &node, directory.as_deref()).await?
+        {
+            transaction = transaction.put_record(&record);
+        }
     }
     Ok((transaction.require_unchanged(&branch_record).require_current(&branch, current.as_ref()), (id, plan)))
 }

@@ -11,7 +11,8 @@ use super::BranchRecord;
 use crate::{Metadata, TableCache, Versioned, define_record};
 
 /// Written by the agent of the branch's primary, if the list differs from the one that the branch has or inherits. It can be
-/// outdated, so it guides placement, and never proves that a dependency is unused.
+/// outdated, so it never proves that a dependency is unused. No server starts with other collation versions than its
+/// `server_version`s, which a controller changes when an operator accepts that.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct RequirementsRecord {
     pub branch: BranchId,
