@@ -32,7 +32,7 @@ use crate::installation::Installations;
 use crate::isolation::PortAllocator;
 use crate::metrics::Metrics;
 use crate::postmaster::Postmaster;
-use crate::replica_horizon::ReplicaHorizons;
+use crate::replica_horizon::{ReplicaHorizons, list_reachable_replicas};
 use crate::server::{Server, SharedServerGuard, hold_direct_logins};
 use crate::server_logs::{BranchLog, ServerLogs};
 use crate::settings;
@@ -99,6 +99,7 @@ pub struct PreparedServer<'a> {
     pub shared: Arc<SharedServer>,
     pub directory: Arc<ServerDirectory>,
     read_lsn: Lsn,
+    is_standby: bool,
     warmer: Warmer,
     wal_setup: WalSetup,
     database: DatabaseRecord,
@@ -213,6 +214,7 @@ impl ServerFactory {
             shared,
             directory,
             read_lsn,
+            is_standby,
             warmer,
             wal_setup,
             database,
@@ -276,6 +278,12 @@ impl PreparedServer<'_> {
         factory.cpu_shares.add_server(&postmaster, &shared);
         let admin = Arc::new(AdminSessions::new(directory.open_socket_directory()?, port, database.superuser));
         let readiness = postmaster.wait_until_ready().await;
+        let horizon_holder = self.replica_horizons.clone().hold_on_server(admin.clone(), shared.clone());
+        let _horizon_holder = AbortOnDropHandle::new(tokio::spawn(horizon_holder));
+        if readiness.is_ok() && !self.is_standby {
+            let replicas = list_reachable_replicas(&factory.cluster.records, shared.get_routing()?.branch);
+            self.replica_horizons.wait_for_first_hold(&replicas, &shared).await;
+        }
         let assignments = list_user_assignments(&directory)?;
         if !assignments.is_empty() && (readiness.is_err() || admin.check_client_login().await.is_err()) {
             let search = async {
@@ -296,9 +304,8 @@ impl PreparedServer<'_> {
         }
         readiness?;
         wal_service.write_timeline_history()?;
-        let horizon_holder = tokio::spawn(self.replica_horizons.hold_on_server(admin.clone(), shared.clone()));
         Ok(Server {
-            _horizon_holder: AbortOnDropHandle::new(horizon_holder),
+            _horizon_holder,
             address: format!("{}:{port}", context.get_host()),
             unlogged: UnloggedSender::new(unlogged_files.clone(), admin.clone(), read_lsn),
             _staging: factory.unlogged_stagings.register_server(postmaster.get_pid(), unlogged_files)?,

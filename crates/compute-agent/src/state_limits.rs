@@ -12,10 +12,16 @@ use crate::admin::convert_sql_error;
 const LIMITS: [(&str, &str); 6] = [
     ("max_prepared_transactions", "count(*) FROM pg_catalog.pg_prepared_xact()"),
     ("max_active_replication_origins", "count(*) FROM pg_catalog.pg_show_replication_origin_status()"),
-    ("max_replication_slots", "count(*) FROM pg_catalog.pg_get_replication_slots() WHERE NOT temporary"),
+    // A slot that is being created has only its directory so far. The commit hold delays those that have none yet.
+    (
+        "max_replication_slots",
+        "count(*) FROM pg_catalog.pg_ls_dir('pg_replslot') AS name
+        WHERE name NOT IN (SELECT slot_name FROM pg_catalog.pg_get_replication_slots() WHERE temporary)",
+    ),
     (
         "wal_level",
-        "least(count(*), 1) FROM pg_catalog.pg_get_replication_slots() WHERE slot_type = 'logical' AND NOT temporary",
+        "least(count(*), 1) FROM pg_catalog.pg_ls_dir('pg_replslot') AS name WHERE name NOT IN (
+            SELECT slot_name FROM pg_catalog.pg_get_replication_slots() WHERE temporary OR slot_type = 'physical')",
     ),
     (
         "max_locks_per_transaction",

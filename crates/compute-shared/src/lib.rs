@@ -60,8 +60,8 @@ pub use job_gate::JobGate;
 pub use jobs::{ConnectionKey, JobAdmission};
 pub use local_files::{DiskReserve, FileError, LocalFile, SizeKey, compute_page_checksum};
 pub use pages::{
-    Access, Backend, BufferedPage, HotPage, IndexPrefetcher, IndexScan, LoadBatch, PageLoader, PageRanking, PageReader,
-    ReadClass, Readahead, ScanPage, ScanStep, Statistics,
+    Access, Backend, BufferedPage, CANCEL_DELAY, HotPage, IndexPrefetcher, IndexScan, LoadBatch, PageLoader,
+    PageRanking, PageReader, ReadClass, Readahead, ScanPage, ScanStep, Statistics,
 };
 pub use placeholder::{
     FileClass, classify_new_file, list_logged_forks, load_slru_file, mark_relation_logged, resolve_file_class,

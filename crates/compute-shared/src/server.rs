@@ -61,6 +61,7 @@ pub(crate) struct Header {
     sequence_advance_count: AtomicU32,
     dependency_change_count: AtomicU32,
     pub has_replicas: AtomicU32,
+    pub has_held_horizon: AtomicU32,
     pub closed: ClosedFlag,
     pub release: ReleaseState,
     pub lease: Lease,

@@ -191,6 +191,11 @@ impl Backend for MockBackend<'_> {
         self.server.set_committed_lsn(lsn);
     }
 
+    fn flush_wal_for_read(&self, lsn: Lsn) -> branchline_types::Result<()> {
+        self.flush_wal(lsn);
+        Ok(())
+    }
+
     fn is_xid_running(&self, xid: Xid) -> bool {
         xid >= self.min_running_xid
     }

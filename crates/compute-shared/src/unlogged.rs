@@ -90,8 +90,13 @@ impl UnloggedState {
         self.hold_change.notify_all();
     }
 
+    pub fn has_commit_hold(&self) -> bool {
+        self.is_holding_commits.load(SeqCst) != 0
+    }
+
+    /// Without unlogged relations, the hold delays only the creation of replication slots.
     pub fn is_holding_commits(&self) -> bool {
-        self.is_holding_commits.load(SeqCst) != 0 && self.get_list_version() != 0
+        self.has_commit_hold() && self.get_list_version() != 0
     }
 }
 
@@ -103,7 +108,7 @@ impl SharedServer {
     /// Returns false if the wait was cancelled or the server was closed first.
     pub fn wait_for_end_of_commit_hold(&self, is_cancelled: impl Fn() -> bool) -> bool {
         let state = self.get_unlogged_state();
-        state.hold_change.wait_for(|| match state.is_holding_commits() {
+        state.hold_change.wait_for(|| match state.has_commit_hold() {
             false => Some(true),
             true => (is_cancelled() || self.get_header().closed.check_open().is_err()).then_some(false),
         })

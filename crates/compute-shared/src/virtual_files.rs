@@ -69,6 +69,9 @@ impl SharedServer {
             entry.file.iter().zip(encode_fork(file)).for_each(|(word, value)| word.store(value, Relaxed));
             entry.block_count.store(block_count, Relaxed);
         }
+        if self.get_virtual_forks().iter().all(|fork| fork.get_last_segment() < 2) {
+            return Ok(());
+        }
         let path = self.directory.join(FULL_SEGMENT_NAME);
         self.create_placeholder(&path, SizeKey::for_virtual_segment(), BLOCKS_PER_SEGMENT_FILE)
     }

@@ -390,6 +390,9 @@ declare_postgres_interface! {
         READ_STATE_SIZE = "sizeof(BTReadPageState)";
         RECENT_BUFFER_OFFSET = "offsetof(PrefetchBufferResult, recent_buffer)";
         RELATION_ACCESS_METHOD_OFFSET = "offsetof(RelationData, rd_tableam)";
+        RELATION_IS_TEMPORARY_OFFSET = "offsetof(RelationData, rd_islocaltemp)";
+        RELATION_NEW_FILE_METHOD_OFFSET = "offsetof(TableAmRoutine, relation_set_new_filelocator)";
+        RELATION_TRUNCATE_METHOD_OFFSET = "offsetof(TableAmRoutine, relation_nontransactional_truncate)";
         RELATION_FILES_OFFSET = "offsetof(RelationData, rd_smgr)";
         RELATION_LOCATOR_OFFSET = "offsetof(RelationData, rd_locator)";
         RELATION_NAME_OFFSET = "offsetof(FormData_pg_class, relname)";
@@ -690,6 +693,7 @@ declare_postgres_interface! {
         ProcLastRecPtr: XLogRecPtr;
         ProcessUtility_hook: ProcessUtility_hook_type;
         QueryCancelPending: c_int;
+        TransactionTimeoutPending: c_int;
         ReplicationSlotCtl: *mut ReplicationSlotCtlData;
         SnapshotAnyData: SnapshotData;
         StatementTimeout: c_int;
@@ -945,6 +949,7 @@ declare_postgres_interface! {
         fn enable_timeout_after(timeout: TimeoutId, delay_ms: c_int);
         fn enable_timeout_at(timeout: TimeoutId, time: TimestampTz);
         fn errcode(code: c_int) -> c_int;
+        fn geterrcode() -> c_int;
         fn errfinish(file: *const c_char, line: c_int, function: *const c_char);
         fn errstart(level: c_int, domain: *const c_char) -> bool;
         fn find_option(

@@ -7,16 +7,18 @@ mod running;
 use std::ptr;
 use std::time::{Duration, Instant};
 
-use branchline_compute_shared::Backend;
+use branchline_compute_shared::{Backend, CANCEL_DELAY};
 use branchline_postgres_format::Xid;
 use branchline_types::{Error, Lsn, Result};
 
-use crate::errors::{REPLAY_CONFLICT, raise_storage_error};
+use crate::errors::{REPLAY_CONFLICT, find_pending_interrupt, raise_storage_error};
 use crate::postgres::{insert_noop_record, is_in_recovery, read_global, sys};
 use crate::server::get_server;
 
 /// One record takes this long only if its replay waits for the buffer that the caller is reading.
 const RECORD_REPLAY_TIMEOUT: Duration = Duration::from_secs(1);
+/// The lease returns with the quorum, and the agent closes a server that has lost the log for good.
+const MAX_LEASE_WAIT: Duration = Duration::from_secs(86_400);
 const REPLAY_POLL_INTERVAL: Duration = Duration::from_micros(100);
 
 /// Returns the end of the last record that a standby has applied completely.
@@ -76,6 +78,17 @@ impl Backend for CurrentProcess {
         }
     }
 
+    fn flush_wal_for_read(&self, lsn: Lsn) -> Result<()> {
+        let start_time = Instant::now();
+        let is_cancelled = || self.is_cancelled() && start_time.elapsed() >= CANCEL_DELAY;
+        // Without pipelining, the flush itself would wait for the quorum that has let the lease expire.
+        if get_server().wait_for_lease(MAX_LEASE_WAIT, is_cancelled).is_ok() || !is_cancelled() {
+            // SAFETY: a process that accesses a relation holds no WAL lock.
+            unsafe { sys::XLogFlush(lsn.0) };
+        }
+        if is_in_recovery() { Ok(()) } else { get_server().wait_for_commit_unless(lsn, is_cancelled) }
+    }
+
     fn wait_for_replay(&self, lsn: Lsn) -> Result<()> {
         let deadline = Instant::now() + RECORD_REPLAY_TIMEOUT;
         while read_global!(MyBackendType) != sys::B_STARTUP && get_replay_lsn() < lsn {
@@ -97,6 +110,6 @@ impl Backend for CurrentProcess {
     }
 
     fn is_cancelled(&self) -> bool {
-        read_global!(QueryCancelPending) != 0 || read_global!(ProcDiePending) != 0
+        find_pending_interrupt().is_some()
     }
 }

@@ -22,6 +22,7 @@ pub unsafe fn amend_report(report: *mut sys::ErrorData) {
         let level = ErrorData::elevel.read_value(report);
         if level >= sys::ERROR
             && let Some(cause) = take_io_error()
+            && cause.is_cause_of(level, ErrorData::sqlerrcode.read_value(report))
         {
             ErrorData::detail.write_value(report, allocate_text(&cause.error.message));
             let message = borrow_text(ErrorData::message.read_value(report));

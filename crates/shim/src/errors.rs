@@ -2,8 +2,9 @@
 
 #![allow(unsafe_code)]
 
-use std::ffi::{CStr, c_int};
+use std::ffi::{CStr, c_int, c_void};
 use std::panic::Location;
+use std::ptr::null_mut;
 use std::sync::Mutex;
 
 use branchline_session_protocol::encode_error;
@@ -42,6 +43,7 @@ pub const OBJECT_NOT_IN_PREREQUISITE_STATE: SqlState = SqlState::new(b"55000");
 pub const QUERY_CANCELED: SqlState = SqlState::new(b"57014");
 pub const SERIALIZATION_FAILURE: SqlState = SqlState::new(b"40001");
 pub const READ_ONLY_SQL_TRANSACTION: SqlState = SqlState::new(b"25006");
+const TRANSACTION_TIMEOUT: SqlState = SqlState::new(b"25P04");
 const TRANSACTION_RESOLUTION_UNKNOWN: SqlState = SqlState::new(b"08007");
 /// Branchline's own code, for a request that must go to the endpoint's new server.
 pub const STALE_ROUTE: SqlState = SqlState::new(b"BL001");
@@ -55,14 +57,22 @@ pub const ROUTINE_NAME: &CStr = c"branchline";
 /// Why the last intercepted call failed. PostgreSQL itself sees only an `errno`.
 pub struct IoErrorCause {
     pub error: Error,
-    was_cancelled: bool,
+    /// The result of `find_pending_interrupt`.
+    interrupt: Option<SqlState>,
 }
 
 impl IoErrorCause {
+    /// A handler can have caught the error that it caused.
+    pub fn is_cause_of(&self, level: c_int, code: c_int) -> bool {
+        self.error.kind == ErrorKind::Fenced
+            || code == IO_ERROR.0
+            || self.find_state(level).is_some_and(|state| state.0 == code)
+    }
+
     /// Returns the code that replaces PostgreSQL's in a report of `level`.
     pub fn find_state(&self, level: c_int) -> Option<SqlState> {
-        if level == sys::ERROR && self.was_cancelled {
-            Some(QUERY_CANCELED)
+        if level == sys::ERROR && self.interrupt.is_some() {
+            self.interrupt
         } else if self.error.message == SLOT_REFUSAL {
             Some(READ_ONLY_SQL_TRANSACTION)
         } else if self.error.message == REPLAY_CONFLICT {
@@ -120,8 +130,60 @@ pub fn raise_storage_error(level: c_int, error: &Error) -> ! {
 pub fn record_io_error(error: &Error) {
     let (state, message) = describe_storage_error(sys::LOG_SERVER_ONLY, error);
     report_message(sys::LOG_SERVER_ONLY, state, format!("storage error: {message}"));
-    *IO_ERROR_CAUSE.lock().expect("a panic aborts") =
-        Some(IoErrorCause { error: error.clone(), was_cancelled: read_global!(QueryCancelPending) != 0 });
+    let interrupt = find_pending_interrupt();
+    *IO_ERROR_CAUSE.lock().expect("a panic aborts") = Some(IoErrorCause { error: error.clone(), interrupt });
+    if interrupt.is_some_and(|state| state.0 == QUERY_CANCELED.0) {
+        push_cancellation_callback();
+    }
+}
+
+/// Returns the code of the interrupt that must end a wait. PostgreSQL processes none during I/O.
+pub fn find_pending_interrupt() -> Option<SqlState> {
+    if read_global!(ProcDiePending) != 0 {
+        Some(ADMIN_SHUTDOWN)
+    } else if read_global!(TransactionTimeoutPending) != 0 {
+        Some(TRANSACTION_TIMEOUT)
+    } else {
+        (read_global!(QueryCancelPending) != 0).then_some(QUERY_CANCELED)
+    }
+}
+
+/// `ErrorContextCallback`.
+#[repr(C)]
+struct ContextCallback {
+    previous: *mut ContextCallback,
+    callback: extern "C" fn(*mut c_void),
+    argument: *mut c_void,
+}
+
+/// Makes the coming I/O error the statement's cancellation, before an exception handler sees it. The error's jump, or the end
+/// of an enclosing context, removes the callback.
+fn push_cancellation_callback() {
+    extern "C" fn convert_to_cancellation(_: *mut c_void) {
+        let is_cancelled = |cause: &IoErrorCause| cause.interrupt.is_some_and(|state| state.0 == QUERY_CANCELED.0);
+        // SAFETY: a report is being built. A failed read is first only logged, in a critical section.
+        unsafe {
+            if read_global!(CritSectionCount) == 0
+                && sys::geterrcode() == IO_ERROR.0
+                && IO_ERROR_CAUSE.try_lock().is_ok_and(|cause| cause.as_ref().is_some_and(is_cancelled))
+            {
+                sys::errcode(QUERY_CANCELED.0);
+                sys::QueryCancelPending = 0;
+            }
+        }
+    }
+
+    static mut ENTRY: ContextCallback =
+        ContextCallback { previous: null_mut(), callback: convert_to_cancellation, argument: null_mut() };
+    // SAFETY: the process has one thread, the stack's entries are alive, and `ENTRY` is added only if it is absent.
+    unsafe {
+        let top = sys::error_context_stack.cast::<ContextCallback>();
+        let mut entries = std::iter::successors(Some(top), |entry| entry.as_ref().map(|entry| entry.previous));
+        if entries.all(|entry| entry != &raw mut ENTRY) {
+            ENTRY.previous = top;
+            sys::error_context_stack = (&raw mut ENTRY).cast();
+        }
+    }
 }
 
 pub fn take_io_error() -> Option<IoErrorCause> {

@@ -89,6 +89,7 @@ mod time_barrier;
 mod token_confinement;
 mod unlogged;
 mod utility_commands;
+mod wal_receiver;
 mod wal_sender;
 mod warming;
 mod without_xid;

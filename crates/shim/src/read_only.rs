@@ -25,7 +25,7 @@ use crate::agent_slots::is_agent_session;
 use crate::errors::{READ_ONLY_SQL_TRANSACTION, raise_error};
 use crate::interception::builtins::{disable_jit_if_intercepted, intercept_builtins};
 use crate::interception::libraries::list_loaded_objects;
-use crate::interception::{Call, Interception, define_checks, define_interceptions};
+use crate::interception::{Call, Interception, define_checks, define_interceptions, intercept_method};
 use crate::postgres::{borrow_text, is_in_recovery, read_global, sys};
 use crate::release::may_change_server_state;
 use crate::route::is_read_only_endpoint;
@@ -78,6 +78,12 @@ static WRITING_IMPORTS: &[Interception] = define_interceptions! {
     ],
 };
 
+/// They empty a table without any import, through the heap's table of functions. In the order of `METHOD_OFFSETS`.
+static HEAP_METHODS: &[Interception] = define_checks! {
+    check_truncation => [relation_set_new_filelocator, relation_nontransactional_truncate],
+};
+const METHOD_OFFSETS: [usize; 2] = [sys::RELATION_NEW_FILE_METHOD_OFFSET, sys::RELATION_TRUNCATE_METHOD_OFFSET];
+
 /// The ways to get a page for writing, or to add one. A page's change and its WAL record are in a critical section, which is
 /// too late for a refusal.
 static PAGE_IMPORTS: &[Interception] = define_checks! {
@@ -119,6 +125,10 @@ pub fn install_hooks() -> Result<()> {
         let setting = sys::find_option(c"in_hot_standby".as_ptr(), false, false, sys::FATAL);
         setting.byte_add(sys::BOOLEAN_SHOW_HOOK_OFFSET).cast::<sys::GucShowHook>().write(Some(show_in_hot_standby));
     }
+    for (interception, offset) in HEAP_METHODS.iter().zip(METHOD_OFFSETS) {
+        // SAFETY: the table is a constant, and has a function at each offset.
+        unsafe { intercept_method(sys::GetHeapamTableAmRoutine().expose_provenance() + offset, interception) }?;
+    }
     intercept_builtins(BUILTINS)
 }
 
@@ -146,6 +156,14 @@ fn check_write(call: &Call) {
             READ_ONLY_SQL_TRANSACTION,
             format!("cannot execute {}(): {reason}", call.function_name),
         );
+    }
+}
+
+/// A read-only transaction still empties its `ON COMMIT DELETE ROWS` tables, and replay calls no method.
+fn check_truncation(call: &Call) {
+    // SAFETY: the first argument is an open relation.
+    if !unsafe { ptr::with_exposed_provenance::<bool>(call.arguments[0] + sys::RELATION_IS_TEMPORARY_OFFSET).read() } {
+        check_write(call);
     }
 }
 

@@ -26,6 +26,7 @@ pub fn hold_horizon() -> ! {
             sys::PGPROC::statusFlags.write_value(process, sys::PROC_AFFECTS_ALL_HORIZONS);
             sys::PGPROC::xmin.write_value(process, u32::from_le_bytes(xid));
             sys::LWLockRelease(lock);
+            crate::server::get_server().record_held_horizon();
         }
     }
     raise_error(sys::FATAL, UNABLE_TO_CONNECT, "the agent's login ends, because no read replica is left".to_owned())

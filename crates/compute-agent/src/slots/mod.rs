@@ -12,6 +12,7 @@ use branchline_page_protocol::{SLOT_LOG_PREFIX, SmallFile};
 use branchline_postgres_format::{SLOT_DIRECTORY, SlotState};
 use branchline_types::{BranchId, ErrorKind, Result};
 use tokio_postgres::Client;
+use tokio_postgres::error::Severity;
 
 use crate::admin::{AdminSessions, convert_sql_error};
 use crate::directory::ServerDirectory;
@@ -70,7 +71,7 @@ pub fn stage_change(directory: &ServerDirectory, change: SlotChange) -> Result<(
 }
 
 /// Gives a standby its staged slots. Call it after the end of replay, and before the promotion lets it remove rows.
-pub async fn install_slots(directory: &ServerDirectory, session: &Client) -> Result<()> {
+pub async fn install_slots(directory: &ServerDirectory, admin: &AdminSessions, session: &Client) -> Result<()> {
     let mut statements = Vec::new();
     for name in directory.list_file_names(STAGING_DIRECTORY)?.iter().filter(|name| name.ends_with(STAGING_SUFFIX)) {
         let path = format!("{STAGING_DIRECTORY}/{name}");
@@ -81,7 +82,14 @@ pub async fn install_slots(directory: &ServerDirectory, session: &Client) -> Res
     if statements.is_empty() {
         return Ok(());
     }
-    session.batch_execute(&statements.join(";")).await.map_err(convert_sql_error)
+    let statements = statements.join(";");
+    match session.batch_execute(&statements).await {
+        // Replay has ended the session, for example at the drop of its database.
+        Err(error) if error.as_db_error().is_none_or(|error| error.parsed_severity() == Some(Severity::Fatal)) => {
+            admin.execute_statements(&statements).await
+        }
+        result => result.map_err(convert_sql_error),
+    }
 }
 
 /// Call it on the primary after its replacement has started. Returns whether the pause must call `save_slots`.

@@ -3,6 +3,7 @@
 
 mod failover;
 mod feed;
+mod host_checks;
 mod initialized_pages;
 mod maintenance;
 mod promotion;

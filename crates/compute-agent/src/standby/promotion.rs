@@ -87,7 +87,7 @@ pub(super) async fn end_recovery(
     if progress.replay_lsn != end.lsn {
         return Err(Error::fenced(format!("replay is at {}, past the end {}", progress.replay_lsn, end.lsn)));
     }
-    install_slots(&server.directory, session).await?;
+    install_slots(&server.directory, &server.admin, session).await?;
     if progress.has_new_configuration {
         server.postmaster.send_signal(Signal::HUP);
     }

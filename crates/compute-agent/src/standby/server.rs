@@ -16,6 +16,7 @@ use tokio_util::task::AbortOnDropHandle;
 use tracing::Instrument;
 
 use super::feed::{FEED_PORT, FeedSource, WalFeed};
+use super::host_checks::{ClockSample, check_free_space};
 use super::wal_source::{PushedWal, WalSource};
 use crate::admin::FIRST_NORMAL_OID;
 use crate::confinement::DATA_DIRECTORY_ALIAS;
@@ -35,7 +36,8 @@ const LOGIN_RETRY_TIMEOUT: Duration = Duration::from_secs(30);
 const LOGIN_RETRY_DELAY: Duration = Duration::from_millis(100);
 const LOG_CONNECTION_LIFETIME: Duration = Duration::from_secs(branchline_log::IDLE_TIMEOUT.as_secs() / 3);
 
-const STANDBY_SETTINGS: [(&str, &str); 17] = [
+/// They outlast a promotion, so none may affect a primary. The shim sets the walreceiver's timers, which subscriptions share.
+const STANDBY_SETTINGS: [(&str, &str); 15] = [
     // A stock primary never runs these commands. Here they would act on production's archive, also from a test branch.
     ("archive_cleanup_command", ""),
     ("recovery_end_command", ""),
@@ -55,16 +57,11 @@ const STANDBY_SETTINGS: [(&str, &str); 17] = [
     // A new backend's catalog snapshot conflicts with any pruning on the primary. Replay waits for such short readers,
     // unless the WAL is older than this.
     ("max_standby_streaming_delay", "1s"),
-    // The feed sends no keepalives.
-    ("wal_receiver_timeout", "0"),
-    ("wal_receiver_status_interval", "10s"),
     ("wal_receiver_create_temp_slot", "off"),
 ];
 
 /// They override `STANDBY_SETTINGS`.
-const REPLICA_SETTINGS: [(&str, &str); 4] = [
-    // The walreceiver then replies once for each batch, when replay has applied it, instead of three times.
-    ("wal_receiver_status_interval", "0"),
+const REPLICA_SETTINGS: [(&str, &str); 3] = [
     ("recovery_target_timeline", "latest"),
     // Every new request waits while replay waits for a conflicting reader.
     ("max_standby_streaming_delay", "100ms"),
@@ -102,6 +99,8 @@ pub struct Standby {
     /// Opened in advance, for the promotion.
     pub(super) session: tokio_postgres::Client,
     capacities: Vec<i64>,
+    /// Only a replacement has one, and only if the log servers agree on the time.
+    clock_sample: Option<ClockSample>,
     writer_connected_at: Instant,
     _hot_set_task: Option<AbortOnDropHandle<()>>,
     started_at: Instant,
@@ -220,6 +219,11 @@ impl Standby {
             writer,
             session,
             capacities,
+            clock_sample: if kind == StandbyKind::Replacement {
+                ClockSample::fetch_sample(&cluster.log).await
+            } else {
+                None
+            },
             writer_connected_at: Instant::now(),
             started_at,
             warming_time: OnceLock::new(),
@@ -299,7 +303,10 @@ impl Standby {
         if self.server.postmaster.is_stopped() {
             return Err(Error::internal("the replacement's postmaster was stopped by a signal"));
         }
+        self.clock_sample.map_or(Ok(()), ClockSample::check_clock)?;
+        check_free_space(&self.server.directory)?;
         Ok(StandbyStatus {
+            settings: Some(self.server.user_settings.clone()),
             missing_settings: crate::ignored_settings::list_missing_settings(&self.server)?,
             capacities: self.capacities.clone(),
             address: self.server.address.clone(),

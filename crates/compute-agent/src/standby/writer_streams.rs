@@ -12,7 +12,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use branchline_compute_shared::{RouteState, SharedServer};
-use branchline_metadata::records::{AssignedServer, Incarnation};
+use branchline_metadata::records::Incarnation;
 use branchline_types::{BranchId, ComputeId, Error, Lsn, Result};
 use branchline_wire::Credential;
 use branchline_wire::blocking::{Connection, FrameReader, FrameWriter};
@@ -83,9 +83,10 @@ impl WriterStreams {
     /// Opens and closes streams to match the branch's servers.
     pub fn update_streams(&mut self, records: &Records, branch: BranchId) -> Result<()> {
         let Some(record) = records.assignments.get_record(&branch) else { return Ok(()) };
-        let servers = record.get_servers().iter().filter(|server| !matches!(server, AssignedServer::Replica(_)));
-        let targets: Vec<_> = servers
-            .map(AssignedServer::get_spec)
+        // A failover can promote another replica, which must hold this one's `xmin` before its first write.
+        let targets: Vec<_> = record
+            .iterate_specs()
+            .filter(|spec| spec.id != self.follower.replica)
             .filter_map(|spec| Some((spec.id, records.nodes.get_record(&spec.node)?.data_address.clone())))
             .collect();
         self.streams.retain(|target, _| targets.contains(target));

@@ -219,7 +219,9 @@ impl Attempt<'_> {
                 timeout(CALL_TIMEOUT / 2, admin.save_slots()).await.ok();
             }
         };
-        let confirmation = self.replacement.confirm_readiness(server, &lowered_limits, &session);
+        let get_settings = || Some(self.cluster.records.databases.get_record(&branch.get_database())?.settings.clone());
+        let confirmation = self.replacement.confirm_readiness(server, &lowered_limits, &session, get_settings);
+        // The first of these begins the commit hold before the last runs.
         let (commit_hold, (), writer_id) =
             tokio::join!(unlogged_copy.copy_difference(self.call.is_forced), save_slots, confirmation);
         let writer_id = writer_id?;

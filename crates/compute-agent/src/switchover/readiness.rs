@@ -2,18 +2,21 @@
 
 use std::time::Duration;
 
+use branchline_compute_shared::FLUSH_WAL_SQL;
 use branchline_rpc::RpcClient;
 use branchline_rpc::calls::agent::{AttemptSwitch, GetStandbyStatus, StandbyStatus};
 use branchline_rpc::calls::gateway::{ConnectionReport, ServerAddress};
 use branchline_rpc::calls::swap_timeouts::{CALL_TIMEOUT, HOLD_LIFETIME};
-use branchline_types::{Error, Lsn, Result};
+use branchline_types::{Error, Result};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::locks::{LockWaits, sample_lock_waits};
 use super::processes::Processes;
+use crate::admin::convert_sql_error;
 use crate::pending_settings::list_pending_settings;
 use crate::primary::Primary;
 use crate::server::Server;
+use crate::settings::Settings;
 use crate::slots;
 use crate::state_limits::LoweredLimits;
 use crate::unlogged::{Destination, UnloggedCopy};
@@ -120,29 +123,41 @@ impl<'a> Replacement<'a> {
         Ok(Readiness { has_slots, lowered_limits, lock_waits, direct_connections, session, unlogged_copy })
     }
 
-    /// Call it in the pause, because the replacement can have failed or restarted since the last readiness check. Returns
-    /// the ID of its log writer, which each status call can renew.
+    /// The last check, in the pause and under its commit hold. After the handover, any failure restarts the old server. Returns
+    /// the ID of the replacement's log writer, which each status call can renew.
     pub async fn confirm_readiness(
         &self,
         server: &ServerAddress,
         limits: &LoweredLimits,
         session: &tokio_postgres::Client,
+        get_settings: impl Fn() -> Option<Settings>,
     ) -> Result<u64> {
         let get_status = async {
-            // Only a replacement with a lowered limit can fail on the old server's last changes.
-            if limits.is_empty() {
-                let request = GetStandbyStatus { compute: self.call.replacement, head_lsn: Lsn::ZERO };
-                return self.rpc.send_call(&self.call.replacement_address, &request, CALL_TIMEOUT / 2).await;
+            if !limits.is_empty() {
+                limits.check_use(session).await?;
             }
-            limits.check_use(session).await?;
-            // Replay also fails on a transaction that was prepared and has ended since.
-            self.wait_for_standby(CALL_TIMEOUT / 2).await
+            // Replay of the last transactions can wait for a page server, or exceed a lowered limit.
+            session.batch_execute(FLUSH_WAL_SQL).await.map_err(convert_sql_error)?;
+            let head_lsn = self.primary.writer.get_committed_position().lsn;
+            let request = GetStandbyStatus { compute: self.call.replacement, head_lsn };
+            loop {
+                let status = self.rpc.send_call(&self.call.replacement_address, &request, CALL_TIMEOUT / 2).await?;
+                if status.catch_up_time.is_some() {
+                    return Ok::<_, Error>(status);
+                }
+            }
         };
         let status = timeout(CALL_TIMEOUT / 2, get_status).await;
-        match status.map_err(|_| Error::unavailable("the replacement did not confirm its readiness in time"))?? {
-            status if status.pid == server.pid => Ok(status.writer_id),
-            _ => Err(Error::unavailable("the replacement has restarted")),
+        let status =
+            status.map_err(|_| Error::unavailable("the replacement did not confirm its readiness in time"))??;
+        if status.pid != server.pid {
+            return Err(Error::unavailable("the replacement has restarted"));
         }
+        // Its host can learn of an update later than this one, whose clients have seen it.
+        if status.settings.zip(get_settings()).is_some_and(|(own, current)| own != current) {
+            return Err(Error::unavailable("the replacement lacks the database's current settings"));
+        }
+        Ok(status.writer_id)
     }
 
     /// Returns once the replacement is warm and current.

@@ -3,6 +3,7 @@
 //! PostgreSQL has no checksums for the first, and `data_checksums` is off. So every write records the page's checksum
 //! in [`checksums`], and every read verifies it. System calls go through `rustix`, which the shim does not intercept.
 
+mod byte_files;
 pub(crate) mod checksums;
 mod reserve;
 mod sizes;
@@ -52,6 +53,11 @@ impl LocalFile {
 
     pub fn for_unlogged_relation(path: RelationPath) -> Self {
         Self { size_key: SizeKey::for_relation(path), ..Self::new(&path.to_string(), LocalFileKind::Unlogged) }
+    }
+
+    /// For a file whose transfers are not whole pages.
+    pub fn for_byte_file(path: &str) -> Self {
+        Self::new(path, LocalFileKind::Temporary)
     }
 
     pub fn is_notification_queue(self) -> bool {

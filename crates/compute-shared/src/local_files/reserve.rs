@@ -8,6 +8,7 @@ use std::os::fd::BorrowedFd;
 const RESERVE_DIVISOR: u64 = 10;
 /// The default `max_wal_size`.
 const MAX_RESERVED_BYTES: u64 = 1 << 30;
+const MAX_PROMOTION_BYTES: u64 = 64 << 20;
 
 /// How much of the reserve a write must leave free.
 #[derive(Clone, Copy)]
@@ -15,6 +16,8 @@ pub enum DiskReserve {
     Whole,
     /// For what must still work after another server's tables have reached the reserve.
     Half,
+    /// What a new primary needs for its first WAL segments and its checkpoint.
+    Promotion,
 }
 
 impl DiskReserve {
@@ -25,6 +28,7 @@ impl DiskReserve {
         let reserved_bytes = match self {
             Self::Whole => reserved_bytes,
             Self::Half => reserved_bytes / 2,
+            Self::Promotion => MAX_PROMOTION_BYTES.min(reserved_bytes / 4),
         };
         // A file system without a size reports no free blocks either.
         Ok(disk.f_blocks == 0 || disk.f_bavail * disk.f_frsize >= reserved_bytes.saturating_add(byte_count))

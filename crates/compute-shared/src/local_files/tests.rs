@@ -119,3 +119,43 @@ fn shortened_files_are_corruption() {
     assert_eq!(read_size(placeholder_key).unwrap_err().kind, ErrorKind::Corruption);
     assert!(server.needs_restart());
 }
+
+#[test]
+fn byte_file_matches_model_and_detects_each_changed_byte() {
+    let server = TestServer::start();
+    let (file, _path) = tempfile::NamedTempFile::new().unwrap().into_parts();
+    let local_file = LocalFile::for_byte_file("base/pgsql_tmp/pgsql_tmp1.0");
+    let read_bytes = |offset: usize, byte_count: usize| -> Result<Vec<u8>> {
+        let mut bytes = vec![0; byte_count];
+        let read_count = server.read_local_bytes(local_file, file.as_fd(), &mut bytes, offset as u64)?;
+        Ok(bytes[..read_count].to_vec())
+    };
+    let lengths = [1, 100, PAGE_SIZE - 1, PAGE_SIZE, PAGE_SIZE + 1, 3 * PAGE_SIZE];
+    let mut model = Vec::new();
+    for step in 0..500 {
+        let bytes: Vec<_> = (0..lengths[step % 6]).map(|index| (index * 7 + step) as u8 | 1).collect();
+        let offset = [step * 4099, step * PAGE_SIZE][step / 7 % 2] % (5 * PAGE_SIZE);
+        match step % 5 {
+            0 => {
+                server.write_local_bytes(local_file, file.as_fd(), &bytes, None).unwrap();
+                model.extend(bytes);
+            }
+            1 => {
+                model.truncate(offset);
+                server.truncate_local_bytes(local_file, file.as_fd(), model.len() as u64).unwrap();
+            }
+            _ => {
+                server.write_local_bytes(local_file, file.as_fd(), &bytes, Some(offset as u64)).unwrap();
+                model.resize(model.len().max(offset + bytes.len()), 0);
+                model[offset..][..bytes.len()].copy_from_slice(&bytes);
+            }
+        }
+        let start = (step * 31).min(model.len());
+        assert!(read_bytes(start, 10 * PAGE_SIZE).unwrap() == model[start..], "{step}");
+        if let Some(index) = (step * 977).checked_rem(model.len()) {
+            file.write_all_at(&[!model[index]], index as u64).unwrap();
+            assert_eq!(read_bytes(index, 1).unwrap_err().kind, ErrorKind::Corruption);
+            file.write_all_at(&[model[index]], index as u64).unwrap();
+        }
+    }
+}

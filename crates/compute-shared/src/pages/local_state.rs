@@ -18,7 +18,7 @@ use branchline_types::{Fork, Key, Lsn, PAGE_SIZE, Result};
 use zerocopy::{FromBytes, FromZeros, Immutable, IntoBytes};
 
 /// `GistBuildLSN`. The other unlogged builds leave the LSN at zero.
-const MAX_UNLOGGED_LSN: Lsn = Lsn(1);
+pub(super) const MAX_UNLOGGED_LSN: Lsn = Lsn(1);
 
 const TRAILER_OFFSET: usize = PAGE_SIZE - 4;
 const SHORT_SPECIAL_OFFSET: usize = PAGE_SIZE - 8;

@@ -32,6 +32,7 @@ use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 
 use branchline_postgres_format::{Page, PageHeader, RelationPath, Xid};
 use branchline_types::{Key, Lsn, PAGE_SIZE, RelationId, Result};
+use rustix::io::Errno;
 use zerocopy::FromBytes;
 
 pub(crate) use self::cache::CacheSet;
@@ -43,12 +44,13 @@ pub use self::hot_set::{BufferedPage, HotPage, PageRanking};
 pub use self::index_prefetch::{IndexPrefetcher, IndexScan, ScanPage, ScanStep};
 pub(crate) use self::last_written::WriteRecord;
 pub use self::loader::{LoadBatch, PageLoader};
-use self::local_state::{LocalState, extract_local_state};
+use self::local_state::{LocalState, MAX_UNLOGGED_LSN, extract_local_state};
 pub use self::readahead::Readahead;
 pub use self::reader::PageReader;
+pub use self::retry::CANCEL_DELAY;
 pub(crate) use self::spill::{LastSpillFile, SPILL_DIRECTORY_NAME};
-use crate::SharedServer;
 use crate::sync::AtomicLsn;
+use crate::{FileError, SharedServer};
 
 const RELATION_LSN_COUNT: usize = 4096;
 
@@ -58,6 +60,8 @@ pub trait Backend {
     fn get_wal_position(&self) -> Lsn;
     /// Returns once the log is committed up to `lsn`, which is a result of [`Self::get_wal_position`].
     fn flush_wal(&self, lsn: Lsn);
+    /// Like [`Self::flush_wal`], but a cancellation ends the wait for the quorum.
+    fn flush_wal_for_read(&self, lsn: Lsn) -> Result<()>;
 
     /// Returns once a replica may show this process its pages at `lsn`.
     fn wait_for_replay(&self, lsn: Lsn) -> Result<()>;
@@ -127,7 +131,7 @@ impl SharedServer {
     }
 
     /// Stores a page that PostgreSQL wrote. After an error, PostgreSQL keeps its buffer dirty and writes it again.
-    pub fn write_page(&self, key: &Key, page: &Page, backend: &impl Backend) -> Result<()> {
+    pub fn write_page(&self, key: &Key, page: &Page, backend: &impl Backend) -> Result<(), FileError> {
         // PostgreSQL flushes WAL only up to the page's LSN, which setting the all-visible flag does not advance.
         let lsn = backend.get_wal_position();
         // After a release, `lsn` may be a position of the successor's WAL.
@@ -137,6 +141,13 @@ impl SharedServer {
             false => extract_local_state(key, page, |xid| backend.is_xid_running(xid)),
         };
         let mut slot = self.lock_slot(key)?;
+        // Only an index build and a replaced server's readers spill a whole relation, and both can fail.
+        if local_state == LocalState::WholePage
+            && (is_released || page.get_lsn() <= MAX_UNLOGGED_LSN)
+            && !self.get_spill_store().has_space_for_page(key)?
+        {
+            return Err(Errno::NOSPC.into());
+        }
         if !is_released {
             self.record_write(&slot, lsn);
         }

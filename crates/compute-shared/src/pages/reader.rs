@@ -55,7 +55,7 @@ impl<B: Backend> DemandRead<'_, '_, B> {
         {
             match self.server.is_replica() {
                 true => self.backend.wait_for_replay(lsn)?,
-                false => self.backend.flush_wal(lsn),
+                false => self.backend.flush_wal_for_read(lsn)?,
             }
         }
         Ok(missing_pages)

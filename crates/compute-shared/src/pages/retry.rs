@@ -12,7 +12,7 @@ use crate::sync::POLL_INTERVAL;
 
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(1);
 /// A cancel fails a read only after this long, so that a healthy read ends with PostgreSQL's own cancel error.
-const CANCEL_DELAY: Duration = Duration::from_millis(500);
+pub const CANCEL_DELAY: Duration = Duration::from_millis(500);
 
 /// A set of pages that someone waits for.
 pub(super) trait PageRequest {

@@ -12,6 +12,7 @@
 use std::fs::{self, File};
 use std::io;
 use std::ops::Range;
+use std::os::fd::AsFd;
 use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
@@ -25,7 +26,7 @@ use zerocopy::{FromBytes, FromZeros, Immutable, IntoBytes};
 
 use super::cache::{encode_key, hash_words};
 use super::local_state::{CommandOverlay, LocalState};
-use crate::SharedServer;
+use crate::{DiskReserve, SharedServer};
 
 pub(crate) const SPILL_DIRECTORY_NAME: &str = "spill";
 const FILE_COUNTER_COUNT: usize = 4096;
@@ -172,6 +173,13 @@ impl SpillStore<'_> {
         self.server.get_header().pages.spill.generation.fetch_add(1, SeqCst);
         self.get_file_count(key).fetch_sub(1, SeqCst);
         Ok(())
+    }
+
+    /// Tells whether the whole page of `key` is saved already, or leaves the disk's reserve free.
+    pub fn has_space_for_page(&self, key: &Key) -> Result<bool> {
+        let file = self.open_file(key, true)?.expect("the call creates the file");
+        let has_space = DiskReserve::Whole.has_space(file.as_fd(), PAGE_SIZE as u64).map_err(io::Error::from)?;
+        Ok(has_space || read_entry(&file, key.block)?.kind == WHOLE_PAGE)
     }
 
     /// Replaces the state of `key`, which was written at the WAL position `lsn`.

@@ -171,6 +171,15 @@ impl SharedServer {
         self.get_header().has_replicas.store(has_replicas.into(), SeqCst);
     }
 
+    /// Call it once a process holds the replicas' `xmin`.
+    pub fn record_held_horizon(&self) {
+        self.get_header().has_held_horizon.store(1, SeqCst);
+    }
+
+    pub fn has_held_horizon(&self) -> bool {
+        self.get_header().has_held_horizon.load(SeqCst) != 0
+    }
+
     pub fn has_replicas(&self) -> bool {
         self.get_header().has_replicas.load(SeqCst) != 0
     }

@@ -203,6 +203,24 @@ impl SharedServer {
         if is_committed { Ok(()) } else { closed.check_open() }
     }
 
+    /// Like `wait_for_commit`, for a caller that commits nothing.
+    pub fn wait_for_commit_unless(&self, lsn: Lsn, is_cancelled: impl Fn() -> bool) -> Result<()> {
+        let Header { closed, wal: WalRing { consumer, waiters, .. }, .. } = self.get_header();
+        let is_abandoned = || self.is_log_abandoned() || is_cancelled();
+        match waiters.wait_for_commit(
+            lsn,
+            || consumer.get_batch_number(lsn),
+            Some(crate::sync::POLL_INTERVAL),
+            is_abandoned,
+        ) {
+            true => Ok(()),
+            false if self.is_log_abandoned() => closed.check_open(),
+            false => {
+                Err(branchline_types::Error::unavailable("the read was cancelled while it waited for the log servers"))
+            }
+        }
+    }
+
     fn is_log_abandoned(&self) -> bool {
         self.is_detached() || self.get_header().closed.check_open().is_err()
     }

@@ -221,6 +221,9 @@ pub struct StandbyStatus {
     pub capacities: Vec<i64>,
     /// The names of the database's settings without which the server had to start.
     pub missing_settings: Vec<String>,
+    /// The database's settings with which the server started. An agent of release 0.2.0 omits them.
+    #[serde(default)]
+    pub settings: Option<std::collections::BTreeMap<String, String>>,
     pub address: String,
     pub pid: u32,
     /// Only the log writer with this ID can use a handover that names it.

@@ -21,7 +21,7 @@ pub enum Descriptor {
     /// A rewrite mapping for logical decoding, which a sync logs.
     RewriteMapping,
     /// A file that a statement can do without, so it must leave the disk's reserve free.
-    Temporary,
+    Temporary(LocalFile),
     /// Any other file in the data directory. It needs no sync, because a crash discards the directory.
     Disposable,
 }

@@ -15,7 +15,6 @@ use rustix::io::Errno;
 use rustix::net::SendFlags;
 
 use super::descriptors::{Descriptor, get_descriptor, remove_descriptor};
-use super::disk_reserve::check_growth;
 use super::paths::{self, DataPath};
 use super::{CallResult, slot_files, wal, wal_directory};
 use crate::lease::check_lease;
@@ -133,6 +132,10 @@ fn send_to_client(socket: c_int, bytes: &[u8]) -> rustix::io::Result<usize> {
 
 export_functions! {
     fn [fopen, fopen64](path: *const c_char, mode: *const c_char) -> *mut libc::FILE {
+        if parse_data_path(path).is_some_and(paths::is_corrupt_cache_file) {
+            convert_result(Err(Errno::NOENT.into()));
+            return ptr::null_mut();
+        }
         crate::allowed_extensions::open_stream(path, mode) as c_long
     }
     // `open` is variadic, and the supported ABIs pass its mode like a third parameter.
@@ -168,6 +171,10 @@ export_functions! {
                 let buffers = &mut [IoSliceMut::new(slice::from_raw_parts_mut(buffer.cast(), count))];
                 convert_result(transfer_at_cursor(file, |offset| get_server().read_local_pages(local_file, file, buffers, offset)))
             }
+            Some(Descriptor::Temporary(local_file)) => {
+                let (file, buffer) = (BorrowedFd::borrow_raw(descriptor), slice::from_raw_parts_mut(buffer.cast(), count));
+                convert_result(transfer_at_cursor(file, |offset| get_server().read_local_bytes(local_file, file, buffer, offset)))
+            }
             _ => syscall(libc::SYS_read, descriptor, buffer, count),
         }
     }
@@ -180,7 +187,9 @@ export_functions! {
     fn [pread, pread64] (descriptor: c_int, buffer: *mut c_void, count: usize, offset: off_t) -> isize {
         publish_replay_progress();
         match get_descriptor(descriptor) {
-            Some(Descriptor::Relation(_) | Descriptor::Local(_)) => preadv(descriptor, &iovec { iov_base: buffer, iov_len: count }, 1, offset) as c_long,
+            Some(Descriptor::Relation(_) | Descriptor::Local(_) | Descriptor::Temporary(_)) => {
+                preadv(descriptor, &iovec { iov_base: buffer, iov_len: count }, 1, offset) as c_long
+            }
             _ => syscall(libc::SYS_pread64, descriptor, buffer, count, offset),
         }
     }
@@ -200,6 +209,11 @@ export_functions! {
                 let mut buffers = borrow_buffers(vectors, count);
                 convert_result(get_server().read_local_pages(local_file, BorrowedFd::borrow_raw(descriptor), &mut buffers, offset as u64))
             }
+            // PostgreSQL passes one buffer, and a short read is valid for more.
+            Some(Descriptor::Temporary(local_file)) if count > 0 => {
+                let buffer = slice::from_raw_parts_mut((*vectors).iov_base.cast(), (*vectors).iov_len);
+                convert_result(get_server().read_local_bytes(local_file, BorrowedFd::borrow_raw(descriptor), buffer, offset as u64))
+            }
             _ => syscall(libc::SYS_preadv, descriptor, vectors, count, offset, 0),
         }
     }
@@ -218,9 +232,9 @@ export_functions! {
             }
             Some(Descriptor::Wal(_)) => refuse_wal_write(),
             // These writes append.
-            Some(Descriptor::Temporary) => {
-                let permission = check_growth(BorrowedFd::borrow_raw(descriptor), u64::MAX, count as u64);
-                continue_call(permission, || syscall(libc::SYS_write, descriptor, buffer, count))
+            Some(Descriptor::Temporary(local_file)) => {
+                let bytes = slice::from_raw_parts(buffer.cast(), count);
+                convert_result(super::write_temporary_file(local_file, BorrowedFd::borrow_raw(descriptor), bytes, None))
             }
             _ => syscall(libc::SYS_write, descriptor, buffer, count),
         }
@@ -228,7 +242,7 @@ export_functions! {
 
     fn [pwrite, pwrite64] (descriptor: c_int, buffer: *const c_void, count: usize, offset: off_t) -> isize {
         match get_descriptor(descriptor) {
-            Some(Descriptor::Relation(_) | Descriptor::Local(_) | Descriptor::Temporary) => {
+            Some(Descriptor::Relation(_) | Descriptor::Local(_) | Descriptor::Temporary(_)) => {
                 pwritev(descriptor, &iovec { iov_base: buffer.cast_mut(), iov_len: count }, 1, offset) as c_long
             }
             Some(Descriptor::Wal(segment_lsn)) => {
@@ -250,10 +264,12 @@ export_functions! {
                 convert_result(super::write_local_file(local_file, BorrowedFd::borrow_raw(descriptor), buffers, offset as u64))
             }
             Some(Descriptor::Wal(_)) => refuse_wal_write(),
-            Some(Descriptor::Temporary) => {
-                let byte_count = slice::from_raw_parts(vectors, count as usize).iter().map(|vector| vector.iov_len as u64).sum();
-                let permission = check_growth(BorrowedFd::borrow_raw(descriptor), offset as u64, byte_count);
-                continue_call(permission, || syscall(libc::SYS_pwritev, descriptor, vectors, count, offset, 0))
+            Some(Descriptor::Temporary(local_file)) => {
+                let mut buffers = slice::from_raw_parts(vectors.cast::<IoSlice>(), count as usize).iter();
+                convert_result(buffers.try_fold(0, |written_count, bytes| {
+                    let offset = Some(offset as u64 + written_count as u64);
+                    Ok(written_count + super::write_temporary_file(local_file, BorrowedFd::borrow_raw(descriptor), bytes, offset)?)
+                }))
             }
             _ => syscall(libc::SYS_pwritev, descriptor, vectors, count, offset, 0),
         }
@@ -300,6 +316,9 @@ export_functions! {
             },
             Some(Descriptor::Local(local_file)) => {
                 convert_result(super::truncate_local_file(local_file, BorrowedFd::borrow_raw(descriptor), length as u64).map(|()| 0))
+            }
+            Some(Descriptor::Temporary(local_file)) => {
+                convert_result(get_server().truncate_local_bytes(local_file, BorrowedFd::borrow_raw(descriptor), length as u64).map(|()| 0))
             }
             _ => syscall(libc::SYS_ftruncate, descriptor, length),
         }
@@ -421,6 +440,7 @@ export_functions! {
         };
         if result >= 0 && find_server().is_some() {
             crate::scheduled_jobs::check_input(socket);
+            crate::wal_receiver::override_settings();
         }
         if result > 0 {
             crate::login_origin::check_login(socket);

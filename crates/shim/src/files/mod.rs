@@ -55,6 +55,17 @@ fn write_local_file(local_file: LocalFile, file: BorrowedFd, buffers: &[IoSlice]
     get_server().write_local_pages(local_file, file, buffers, offset)
 }
 
+/// Without an `offset`, it appends.
+fn write_temporary_file(
+    local_file: LocalFile,
+    file: BorrowedFd,
+    bytes: &[u8],
+    offset: Option<u64>,
+) -> CallResult<usize> {
+    disk_reserve::check_growth(file, offset.unwrap_or(u64::MAX), bytes.len() as u64)?;
+    get_server().write_local_bytes(local_file, file, bytes, offset)
+}
+
 fn allocate_local_file(local_file: LocalFile, file: BorrowedFd, offset: u64, byte_count: u64) -> CallResult<()> {
     disk_reserve::check_growth(file, offset, byte_count)?;
     rustix::fs::fallocate(file, rustix::fs::FallocateFlags::empty(), offset, byte_count)?;

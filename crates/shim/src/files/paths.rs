@@ -24,6 +24,7 @@ use crate::server::get_server;
 /// PostgreSQL replaces these files without WAL.
 const AUTO_CONFIGURATION_PATH: &str = "postgresql.auto.conf";
 const STATISTICS_PATH: &str = "pg_stat/pgstat.stat";
+const RELATION_CACHE_SUFFIX: &str = "/pg_internal.init";
 
 /// A path relative to the data directory. Its siblings are as disposable as it is.
 #[derive(Clone, Copy)]
@@ -127,7 +128,14 @@ pub fn open_file(path: DataPath, flags: OFlags, mode: Mode) -> CallResult<OwnedF
             Descriptor::Wal(lsn)
         }
         _ if slot_files::is_new_mapping(path.relative) => Descriptor::RewriteMapping,
-        _ if super::disk_reserve::is_temporary_file(path.relative) => Descriptor::Temporary,
+        _ if super::disk_reserve::is_temporary_file(path.relative) => {
+            let local_file = LocalFile::for_byte_file(path.relative);
+            // An earlier file with this name was truncated by the call, or removed with its renamed directory.
+            if flags.contains(OFlags::CREATE) && fs::fstat(&file)?.st_size == 0 {
+                get_server().shrink_local_file(local_file, 0..0, || Ok(()))?;
+            }
+            Descriptor::Temporary(local_file)
+        }
         _ => LocalFile::parse(path.relative).map_or(Descriptor::Disposable, Descriptor::Local),
     };
     set_descriptor(file.as_raw_fd(), descriptor);
@@ -205,6 +213,10 @@ pub fn prepare_removal(path: DataPath) -> CallResult<()> {
 pub fn log_replacement(source: DataPath, target: DataPath) -> CallResult<()> {
     slot_files::log_rename(source.relative, target.relative)?;
     wal_directory::prepare_rename(source.relative, target.relative)?;
+    if target.relative.ends_with(RELATION_CACHE_SUFFIX) {
+        let contents = std::fs::read(source.relative).add_context(|| source.relative)?;
+        return get_server().record_file_contents(target.relative, &contents);
+    }
     // The checkpointer writes the statistics after the shutdown checkpoint, so the agent logs that version.
     let is_statistics = target.relative == STATISTICS_PATH && read_global!(MyBackendType) == sys::B_BACKEND;
     if !is_statistics && target.relative != AUTO_CONFIGURATION_PATH {
@@ -221,10 +233,20 @@ pub fn log_replacement(source: DataPath, target: DataPath) -> CallResult<()> {
     Ok(())
 }
 
+/// Tells whether `path` is a relation cache file that no process of this server has written so. PostgreSQL rebuilds a missing one.
+pub fn is_corrupt_cache_file(path: DataPath) -> bool {
+    path.relative.ends_with(RELATION_CACHE_SUFFIX)
+        && !std::fs::read(path.relative)
+            .is_ok_and(|contents| get_server().has_recorded_contents(path.relative, &contents) == Ok(true))
+}
+
 /// Returns the file at `path` with its size, if it exists and has checksums.
 pub fn find_local_file(path: DataPath) -> Option<(LocalFile, u64)> {
-    let file =
-        path.parse_relation().map(LocalFile::for_unlogged_relation).or_else(|| LocalFile::parse(path.relative))?;
+    let file = match path.parse_relation() {
+        Some(relation_path) => LocalFile::for_unlogged_relation(relation_path),
+        None if super::disk_reserve::is_temporary_file(path.relative) => LocalFile::for_byte_file(path.relative),
+        None => LocalFile::parse(path.relative)?,
+    };
     let status = fs::stat(path.original).ok()?;
     (FileClass::from_mode(status.st_mode) == FileClass::Local).then_some((file, status.st_size as u64))
 }

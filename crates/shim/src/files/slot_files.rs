@@ -8,10 +8,11 @@ use std::os::fd::RawFd;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 
-use branchline_compute_shared::SlotLog;
+use branchline_compute_shared::{Backend, SlotLog};
 use branchline_postgres_format::{SLOT_DIRECTORY, SlotState};
 use branchline_types::{Error, Result, ResultExt};
 
+use crate::backend::CurrentProcess;
 use crate::errors::SLOT_REFUSAL;
 use crate::postgres::{is_in_recovery, read_global, sys};
 use crate::release::may_change_server_state;
@@ -56,6 +57,13 @@ pub fn log_rename(source: &str, target: &str) -> Result<()> {
             && !old_file.iter().chain(&new_file).all(|file| SlotState::is_temporary_file(file))
         {
             return Err(Error::refused(SLOT_REFUSAL));
+        }
+        // A swap has counted the slots, and its replacement may have room for no more.
+        if old_file.is_none()
+            && new_file.as_ref().is_some_and(|file| !SlotState::is_temporary_file(file))
+            && !get_server().wait_for_end_of_commit_hold(|| CurrentProcess.is_cancelled())
+        {
+            return Err(Error::unavailable("cannot create a replication slot: the server is being replaced"));
         }
         slot_log.encode_slot_change(name, old_file.as_deref(), new_file.as_deref(), read_file_if_present)
     })
