@@ -38,6 +38,7 @@ mod directory_entries;
 mod duties;
 mod endpoint_state;
 mod events;
+mod failed_disk;
 mod fast_shutdown;
 mod handover;
 mod hot_set;

@@ -54,6 +54,7 @@ pub async fn monitor_primary(
     tokio::select! {
         error = primary.wait_for_failure() => error,
         error = wait_for_hang(server, status) => error,
+        error = crate::failed_disk::wait_for_failed_disk(cluster, server) => error,
         error = server.postmaster.wait_for_stop_signal() => error,
         error = duties::follow_access_rules(&records.databases, branch, &server.shared) => error,
         error = crate::scheduled_jobs::follow_scheduled_jobs(&records.branches, branch, server) => error,

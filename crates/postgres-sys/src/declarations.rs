@@ -950,6 +950,7 @@ declare_postgres_interface! {
         fn enable_timeout_at(timeout: TimeoutId, time: TimestampTz);
         fn errcode(code: c_int) -> c_int;
         fn geterrcode() -> c_int;
+        fn HoldingBufferPinThatDelaysRecovery() -> bool;
         fn errfinish(file: *const c_char, line: c_int, function: *const c_char);
         fn errstart(level: c_int, domain: *const c_char) -> bool;
         fn find_option(

@@ -28,7 +28,7 @@ pub fn get_replay_lsn() -> Lsn {
 }
 
 /// Tells whether replay has asked this transaction to end. PostgreSQL does not process that request during a read.
-fn is_blocking_replay() -> bool {
+pub fn is_blocking_replay() -> bool {
     let process = read_global!(MyProc);
     // SAFETY: the structure is in shared memory.
     !process.is_null() && unsafe { sys::PGPROC::recoveryConflictPending.read_value(process) }

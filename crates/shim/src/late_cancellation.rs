@@ -1,4 +1,5 @@
-//! Keeps a cancel request that arrives during a commit from failing the statement that has committed.
+//! Keeps a cancel request that arrives during a commit from failing the statement that has committed, and one that arrives while
+//! a replica holds back the query from being lost.
 //!
 //! A commit can wait long for the log. PostgreSQL would act on the request at its next log message, such as the statement's
 //! duration, and the client would take that error for a rollback.
@@ -13,6 +14,20 @@ use crate::postgres::{is_waiting_for_lock, read_global, sys};
 thread_local! {
     /// The start time of the protocol message that was cancelled during its commit.
     static CANCELLED_MESSAGE_TIME: Cell<Option<sys::TimestampTz>> = const { Cell::new(None) };
+    /// The client has cancelled a request that PostgreSQL has yet to receive.
+    static HAS_CANCELLED_INPUT: Cell<bool> = const { Cell::new(false) };
+}
+
+/// Runs while received input waits. PostgreSQL regards the session as idle, and is about to discard a cancel request.
+pub fn keep_cancellation_of_input() {
+    if read_global!(QueryCancelPending) != 0 {
+        HAS_CANCELLED_INPUT.set(true);
+    }
+}
+
+/// Runs at each `ReadyForQuery`.
+pub fn finish_batch() {
+    HAS_CANCELLED_INPUT.set(false);
 }
 
 /// Runs once a write has committed.
@@ -41,7 +56,9 @@ pub fn interrupt_lock_wait(timeout_millis: c_int) -> c_int {
 pub fn resume_cancellation() {
     // SAFETY: this is what the handler of a cancel request does.
     unsafe {
-        if CANCELLED_MESSAGE_TIME.take().is_some_and(|time| time == sys::GetCurrentStatementStartTimestamp()) {
+        let is_deferred =
+            CANCELLED_MESSAGE_TIME.take().is_some_and(|time| time == sys::GetCurrentStatementStartTimestamp());
+        if HAS_CANCELLED_INPUT.take() || is_deferred {
             (sys::QueryCancelPending, sys::InterruptPending) = (1, 1);
         }
     }

@@ -59,6 +59,7 @@ pub fn began_movable() -> bool {
 
 /// Runs at each `ReadyForQuery`.
 pub fn finish_batch() {
+    crate::late_cancellation::finish_batch();
     HAS_EXECUTED.set(false);
     MAY_HAVE_COMMITTED.set(false);
 }

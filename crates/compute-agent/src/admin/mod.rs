@@ -359,9 +359,14 @@ impl AdminSessions {
 
     /// `role_oid` is an SQL expression. Returns `None` also for a comment that is not UTF-8, which the agent did not write.
     pub async fn get_role_comment(&self, role_oid: &str) -> Result<Option<String>> {
+        self.get_role_description(role_oid, "'pg_authid'::regclass").await
+    }
+
+    /// Like `get_role_comment`, for the row of any `class`, which is an SQL expression.
+    pub async fn get_role_description(&self, role_oid: &str, class: &str) -> Result<Option<String>> {
         let query = format!(
             "SELECT to_json(ARRAY(SELECT description FROM pg_shdescription \
-            WHERE objoid = {role_oid} AND classoid = 'pg_authid'::regclass))"
+            WHERE objoid = {role_oid} AND classoid = {class}))"
         );
         Ok(self.query_utf8_values(&query).await?.pop())
     }

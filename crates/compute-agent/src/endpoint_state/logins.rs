@@ -18,7 +18,7 @@ use crate::admin::{
     build_text_expression, query_json,
 };
 use crate::agent::Agent;
-use crate::superuser_password::ROTATION_COMMENT_PREFIX;
+use crate::superuser_password::{ROTATION_COMMENT_PREFIX, ROTATION_MARKER_CLASS, build_rotation_marker_change};
 
 /// The catalogs' statistics can be outdated, and a scan in each statement would take quadratic time.
 const PLANNER_SETTINGS: &str = "SET LOCAL enable_seqscan = off; SET LOCAL enable_indexscan = on";
@@ -26,6 +26,7 @@ const DATABASES_QUERY: &str = "SELECT to_json(ARRAY(SELECT json_build_array(datn
 
 pub async fn read_logins(session: &Client) -> Result<Logins> {
     let query = include_str!("read_logins.sql").replace("{owner_role}", BRANCH_OWNER_ROLE);
+    let query = query.replace("{rotation_class}", ROTATION_MARKER_CLASS);
     query_json(session, &query.replace("{rotation_prefix}", ROTATION_COMMENT_PREFIX)).await
 }
 
@@ -133,6 +134,7 @@ impl Replacement<'_> {
             if existing.and_then(|existing| existing.rotation_comment.as_ref()) != role.rotation_comment.as_ref() {
                 let comment = role.rotation_comment.as_ref().map(CatalogText::as_bytes);
                 changes.push(build_comment_change(&oid.to_string(), comment));
+                changes.push(build_rotation_marker_change(&oid.to_string(), comment));
             }
         }
         [releases, changes].concat()

@@ -8,8 +8,9 @@ WITH owner_role AS (
             rolsuper, rolinherit, rolcreaterole, rolcreatedb, rolreplication, rolbypassrls, rolconnlimit,
             rolvaliduntil) AS attributes,
         (SELECT description FROM pg_shdescription
-            WHERE rolsuper AND objoid = pg_authid.oid AND classoid = pg_authid.tableoid
-            AND position('{rotation_prefix}'::bytea IN textsend(description)) = 1) AS rotation_comment,
+            WHERE rolsuper AND objoid = pg_authid.oid AND classoid IN (pg_authid.tableoid, {rotation_class})
+            AND position('{rotation_prefix}'::bytea IN textsend(description)) = 1
+            ORDER BY classoid = pg_authid.tableoid LIMIT 1) AS rotation_comment,
         ARRAY(
             SELECT json_build_array(datname, setconfig)
             FROM pg_db_role_setting LEFT JOIN pg_database ON pg_database.oid = setdatabase

@@ -92,11 +92,14 @@ pub async fn install_slots(directory: &ServerDirectory, admin: &AdminSessions, s
     }
 }
 
-/// Call it on the primary after its replacement has started. Returns whether the pause must call `save_slots`.
-pub async fn prepare_switch(directory: &ServerDirectory, admin: &AdminSessions) -> Result<bool> {
+/// Call it on the primary after its replacement has started.
+pub async fn prepare_switch(admin: &AdminSessions) -> Result<()> {
     // The replacement's first WAL page is partly fabricated. If it were promoted there, it would load that page into its
     // WAL buffers, from which WAL senders read. This statement also opens the session that the pause uses.
-    admin.run_task(FILL_WAL_PAGE_SQL).await?;
+    admin.run_task(FILL_WAL_PAGE_SQL).await
+}
+
+pub fn has_slots(directory: &ServerDirectory) -> Result<bool> {
     Ok(!directory.list_file_names(SLOT_DIRECTORY)?.is_empty())
 }
 

@@ -113,6 +113,7 @@ impl ReadReplica<'_> {
             result = poll_activity(server, &activity) => result,
             error = standby.wait_for_failure() => Err(error),
             error = wait_for_hang(server, self.status) => Err(error),
+            error = crate::failed_disk::wait_for_failed_disk(cluster, server) => Err(error),
             error = server.postmaster.wait_for_stop_signal() => Err(error),
             error = follow_access_rules(&records.databases, branch, &server.shared) => Err(error),
             // The primary revokes the login, and only the end of this server ends its sessions here.

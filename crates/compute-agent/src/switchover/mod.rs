@@ -171,7 +171,7 @@ impl Attempt<'_> {
         let shared = &self.primary.server.shared;
         let DrainOutcome { has_timed_out, mut report, readiness, job_hold, pause_start_time: start_time } =
             drain_transactions(self.gateways, shared.get_job_gate(), options, || self.check_readiness(server)).await?;
-        let Readiness { has_slots, lowered_limits, direct_connections, session, unlogged_copy, .. } = readiness;
+        let Readiness { lowered_limits, direct_connections, session, unlogged_copy, .. } = readiness;
         report.direct_connections = direct_connections;
         let processes = Processes { session: &session, shared };
         if job_hold.running_count > 0 {
@@ -214,7 +214,7 @@ impl Attempt<'_> {
             timeout(CALL_TIMEOUT / 4, admin.terminate_backends(&blocker_pids)).await.ok();
         }
         let save_slots = async {
-            if has_slots {
+            if crate::slots::has_slots(&self.primary.server.directory).unwrap_or(true) {
                 // Otherwise consumers get some transactions again, as after a crash.
                 timeout(CALL_TIMEOUT / 2, admin.save_slots()).await.ok();
             }

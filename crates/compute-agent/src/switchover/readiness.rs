@@ -38,7 +38,6 @@ pub struct Replacement<'a> {
 }
 
 pub struct Readiness<'a> {
-    pub has_slots: bool,
     pub lowered_limits: LoweredLimits,
     /// On the primary.
     pub lock_waits: LockWaits,
@@ -109,7 +108,7 @@ impl<'a> Replacement<'a> {
 
     pub async fn check_readiness(&self, server: &ServerAddress) -> Result<Readiness<'a>> {
         let admin = &self.primary.server.admin;
-        let has_slots = slots::prepare_switch(&self.primary.server.directory, admin).await?;
+        slots::prepare_switch(admin).await?;
         let (status, session) = tokio::try_join!(self.wait_for_standby(HOLD_LIFETIME / 2), admin.open_session())?;
         if status.pid != server.pid {
             return Err(Error::unavailable("the replacement has restarted"));
@@ -120,7 +119,7 @@ impl<'a> Replacement<'a> {
         let processes = Processes { session: &session, shared: &self.primary.server.shared };
         let direct_connections = processes.list_direct_connections(CALL_TIMEOUT).await?;
         let lock_waits = sample_lock_waits(&session).await?;
-        Ok(Readiness { has_slots, lowered_limits, lock_waits, direct_connections, session, unlogged_copy })
+        Ok(Readiness { lowered_limits, lock_waits, direct_connections, session, unlogged_copy })
     }
 
     /// The last check, in the pause and under its commit hold. After the handover, any failure restarts the old server. Returns

@@ -127,7 +127,8 @@ fn send_to_client(socket: c_int, bytes: &[u8]) -> rustix::io::Result<usize> {
     crate::slots::save_first_position();
     // SAFETY: PostgreSQL never closes the socket, and passes no flags.
     let send_directly = || rustix::net::send(unsafe { BorrowedFd::borrow_raw(socket) }, bytes, SendFlags::empty());
-    use_borrower(socket, |borrower| borrower.send_responses(bytes)).unwrap_or_else(send_directly)
+    let result = use_borrower(socket, |borrower| borrower.send_responses(bytes)).unwrap_or_else(send_directly);
+    crate::replica::blocked_output::check_send_result(result)
 }
 
 export_functions! {

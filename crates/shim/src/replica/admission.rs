@@ -12,6 +12,7 @@ use std::time::{Duration, Instant};
 
 use crate::backend::get_replay_lsn;
 use crate::errors::{ADMIN_SHUTDOWN, FEATURE_NOT_SUPPORTED, STALE_ROUTE, raise_error};
+use crate::late_cancellation::keep_cancellation_of_input;
 use crate::postgres::{find_client_socket, process_interrupts, read_global, sys};
 use crate::server::{find_server, get_server};
 
@@ -64,6 +65,7 @@ fn wait_for_read_index() {
     let server = get_server();
     let (round, start_time) = (server.get_read_rounds().join_round(), Instant::now());
     let check_wait = || {
+        keep_cancellation_of_input();
         // Replay can be waiting for this transaction's lock or snapshot, and ends the session with a signal.
         process_interrupts();
         let duration = start_time.elapsed();
@@ -76,6 +78,7 @@ fn wait_for_read_index() {
         !server.is_replica()
     };
     server.get_read_rounds().wait_for_admission(round, check_wait);
+    keep_cancellation_of_input();
 }
 
 /// Tells whether a gateway can send everything since the last `ReadyForQuery` to another server.

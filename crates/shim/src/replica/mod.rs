@@ -1,5 +1,6 @@
 //! A read replica: a hot standby that serves clients, and never gives a stale answer.
 
 pub mod admission;
+pub mod blocked_output;
 pub mod restrictions;
 pub mod sizes;
