@@ -12,7 +12,7 @@ from reproductions.harness import (
 from reproductions.repairs.tables import COUNT_ORDERS, DROP_ORDERS, start_shop
 from reproductions.restore.runbook import run_commands
 from reproductions.restore.tables import assert_dump, assert_failure, dump_database, restore_table, start_with_orders
-from reproductions.support.reversals import commit_mistake, run_reversal
+from reproductions.support.reversals import commit_mistake, run_reversal, sum_rows
 from reproductions.support.shop import CREATE_ORDERS
 from reproductions.support.stock import StockServer
 
@@ -170,6 +170,45 @@ def check_restored_partition_has_the_keys_of_its_parent(context):
     assert_dump(shop, expected_dump, "after the restore")
     assert_equal("constraints", shop.run_writes(query), expected_constraints)
     assert_equal("orders after the cascade", shop.run_writes("DELETE FROM customers", COUNT_ORDERS), [(0,)])
+
+
+@define_case(timeout_seconds=180)
+def check_truncated_rows_wait_for_their_own_parent(context):
+    """A new order has the ID of a truncated one, which has a payment with a receipt. Trigger: the reversal has batches."""
+    shop = start_with_orders(
+        context,
+        "CREATE TABLE payments (id int PRIMARY KEY, order_id int REFERENCES orders)",
+        "CREATE TABLE receipts (payment_id int REFERENCES payments)",
+        "INSERT INTO payments SELECT id, id FROM orders; INSERT INTO receipts SELECT id FROM payments",
+    )
+    xid = commit_mistake(context, shop, "TRUNCATE orders RESTART IDENTITY CASCADE")
+    shop.insert_orders(1)
+    flags = ["--apply", "--skip-conflicts", *["--batched", "--jobs=2"] * context.should_inject_fault]
+    for clean_count in 14997, 0:
+        result, conflicts = run_reversal(shop, [xid], *flags)
+        assert_equal("counts", sum_rows(result, "clean", "conflict"), [clean_count, 3])
+        assert_equal("values of the conflicts", {next(iter(row["before"].values())) for row in conflicts}, {"1"})
+    shop.run_writes("UPDATE orders SET id = -1 WHERE id = 1")
+    assert_equal(
+        "counts without the new order", sum_rows(run_reversal(shop, [xid], *flags)[0], "clean", "conflict"), [3, 0]
+    )
+
+
+@define_case(timeout_seconds=150)
+def check_inexact_value_is_not_restored(context):
+    """Trigger: a value of seg has 7 digits, of which its text has 6. Control: it has 6. An xml array has a declaration."""
+    shop = start_shop(
+        context,
+        f"""CREATE EXTENSION seg; CREATE TABLE orders AS SELECT '0.849794{"6" * context.should_inject_fault}'::seg AS width,
+        ARRAY['<?xml version="1.0" encoding="UTF-8"?><a/>'::xml] AS invoices""",
+    )
+    query = "SELECT seg_lower(width), invoices[1]::text FROM orders"
+    expected_rows = shop.run_writes(query)
+    result = restore_table(shop, commit_mistake(context, shop, DROP_ORDERS))
+    if context.should_inject_fault:
+        assert_failure(result, REFUSED_EXIT_CODE, "public.orders.width does not reproduce")
+    else:
+        assert_equal(f"rows after {result}", shop.run_writes(query), expected_rows)
 
 
 @define_case(timeout_seconds=150)

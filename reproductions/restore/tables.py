@@ -67,7 +67,7 @@ CREATE_SCHEMA = """CREATE SCHEMA "Sales Data"; GRANT USAGE ON SCHEMA "Sales Data
     CREATE TYPE mood AS ENUM ('glad'); CREATE TABLE regions (id int PRIMARY KEY); INSERT INTO regions VALUES (0), (1), (2);
     CREATE TABLE notes AS SELECT 4 AS id, 1 AS region;
     CREATE FUNCTION refuse_row() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RAISE ''fired''; END'"""
-CREATE_PAYMENTS = "CREATE TABLE a_payments (id int REFERENCES orders); INSERT INTO a_payments VALUES (1), (1)"
+CREATE_PAYMENTS = "CREATE TABLE a_payments (id int REFERENCES orders); INSERT INTO a_payments VALUES (2), (2)"
 LIST_STAGING_SCHEMAS = "SELECT nspname FROM pg_namespace WHERE nspname LIKE 'branchline%'"
 # The copy of order 1 waits while `gate` has a row.
 CREATE_GATE = """CREATE TABLE gate AS SELECT 1; ALTER TABLE gate REPLICA IDENTITY FULL;

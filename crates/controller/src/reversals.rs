@@ -174,6 +174,7 @@ async fn locate_transactions(
         end_lsn,
         wal_segment_bytes: database.wal_segment_bytes,
         listed_tables,
+        are_reversals: entries.iter().all(|entry| entry.changes.iter().any(|change| change.action == "REVERT")),
         sequence_rewinds: (entries.iter().flat_map(|entry| &entry.changes))
             .filter_map(|change| change.table.clone().zip(change.previous_value))
             .collect(),

@@ -117,8 +117,10 @@ impl<'a> Mistake<'a> {
                 file.number
             )));
         }
-        let tables: Tables =
-            tables.into_iter().filter(|(oid, _)| is_selected(oid) && !STATISTICS_CATALOGS.contains(oid)).collect();
+        let is_ignored = |table: &Table| {
+            STATISTICS_CATALOGS.contains(&table.oid) || transactions.are_reversals && !table.is_user_table()
+        };
+        let tables: Tables = tables.into_iter().filter(|(oid, table)| is_selected(oid) && !is_ignored(table)).collect();
 
         let mut unlogged_tables = catalog::list_unlogged_tables(&session).await?;
         unlogged_tables.retain(|table| is_selected(&table.oid));

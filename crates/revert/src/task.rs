@@ -22,6 +22,9 @@ pub struct TransactionSet {
     /// Each sequence that they moved backwards with `setval`, as `history` lists it, with its previous position.
     #[serde(default)]
     pub sequence_rewinds: Vec<(String, i64)>,
+    /// Each is a reversal, which changes the catalogs only for its marker, its sequences and its triggers' suspension.
+    #[serde(default)]
+    pub are_reversals: bool,
     /// A release before 0.2.0 may have run one of them, and did not name the unlogged and foreign tables that it wrote.
     pub lacks_unlogged_history: bool,
 }

@@ -41,7 +41,7 @@ impl KeyDependencies {
     }
 
     /// Returns the sorted pairs of a row and one that needs its write.
-    fn list_edges(&mut self) -> LargeVec<(ChainIndex, ChainIndex)> {
+    pub fn list_edges(&mut self) -> LargeVec<(ChainIndex, ChainIndex)> {
         self.changes.sort_unstable_by_key(|change| change.hash);
         let mut edges = collect_items([]);
         for group in self.changes.chunk_by(|left, right| left.hash == right.hash) {

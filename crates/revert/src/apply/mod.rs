@@ -9,8 +9,9 @@ mod plan;
 mod replacements;
 mod statements;
 mod transaction;
+mod truncated_parents;
 
-use std::cell::{Cell, RefCell};
+use std::cell::{Cell, OnceCell, RefCell};
 use std::time::Duration;
 
 use branchline_types::{Error, Result};
@@ -20,6 +21,7 @@ use tokio::time::{Instant, sleep};
 pub use self::merge::{Policies, load_policies};
 pub use self::replacements::find_replaced_rows;
 use self::transaction::Locking;
+use self::truncated_parents::TruncatedParents;
 use crate::RevertTransactions;
 use crate::catalog::Tables;
 use crate::chains::{Chain, ChainIndex};
@@ -81,6 +83,8 @@ pub struct Reverter<'a> {
     /// The definitions that the last transaction locked, which the next one is likely to find again.
     recent_tables: RefCell<Tables>,
     committed_xids: RefCell<Vec<u64>>,
+    /// `revert_rows` sets it.
+    truncated_parents: OnceCell<TruncatedParents>,
 }
 
 impl<'a> Reverter<'a> {
@@ -92,8 +96,18 @@ impl<'a> Reverter<'a> {
         replaced_rows: &'a LargeSet<ChainIndex>,
         target: Target,
     ) -> Self {
-        let (recent_tables, committed_xids) = Default::default();
-        Self { mistake, values, options, policies, replaced_rows, target, recent_tables, committed_xids }
+        let (recent_tables, committed_xids, truncated_parents) = Default::default();
+        Self {
+            mistake,
+            values,
+            options,
+            policies,
+            replaced_rows,
+            target,
+            recent_tables,
+            committed_xids,
+            truncated_parents,
+        }
     }
 
     pub fn take_committed_xids(&self) -> Vec<u64> {
@@ -101,6 +115,7 @@ impl<'a> Reverter<'a> {
     }
 
     pub async fn revert_rows(&self, sessions: &[Session], rows: &[ChainIndex]) -> Result<Outcome> {
+        _ = self.truncated_parents.set(TruncatedParents::load(self.mistake, self.values, rows)?);
         if !self.options.batched {
             return self.revert_together(&sessions[0], rows).await;
         }

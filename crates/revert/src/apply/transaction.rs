@@ -50,8 +50,10 @@ impl Reverter<'_> {
             let mut attempt =
                 Attempt { session, tables, keys: ChangedKeys::default(), reverted_roots: BTreeSet::new() };
             self.write_rows(&mut attempt, rows, &mut outcome).await?;
+            let parents = self.truncated_parents.get().expect("revert_rows has set it");
+            let orphans = parents.find_orphans(rows.iter().copied().filter(|index| !outcome.notes.contains_key(index)));
             let mut has_violations = false;
-            let record_violations = async |rows: Vec<ChainIndex>, reason: String| {
+            let mut record_violations = async |rows: Vec<ChainIndex>, reason: String| {
                 has_violations = true;
                 for index in rows {
                     // A merged row's note has its live values, and those of a clean row are the mistake's.
@@ -65,12 +67,16 @@ impl Reverter<'_> {
                 }
                 Ok(())
             };
+            if !orphans.is_empty() {
+                record_violations(orphans, "it refers to a truncated row that is a conflict".to_owned()).await?;
+            }
             let Attempt { tables, keys, .. } = &mut attempt;
             self.find_violations(session, tables, keys, !is_first_pass, record_violations).await?;
             is_first_pass = false;
             let is_permitted = self.target == Target::Live && (self.options.skip_conflicts || !outcome.has_conflicts());
             if !has_violations && (self.options.batched || is_permitted) && !attempt.reverted_roots.is_empty() {
                 self.commit_transaction(&attempt).await?;
+                parents.add_committed_rows(rows.iter().copied().filter(|index| !outcome.notes.contains_key(index)));
                 return Ok(outcome);
             }
             session.execute_statements("ROLLBACK").await?;

@@ -7,6 +7,7 @@ use branchline_compute_shared::COPY_ROLE_SETTING;
 use branchline_types::Error;
 use bytes::Bytes;
 use futures::{SinkExt, TryStreamExt};
+use itertools::Itertools;
 use tokio_postgres::Statement;
 use tokio_postgres::types::Type;
 
@@ -32,6 +33,21 @@ async fn prepare_copy(session: &Session, statement: &str) -> SqlResult<Statement
     Ok(statement)
 }
 
+/// `rows` is the `FROM` and the `WHERE` clause of a range.
+async fn require_exact_texts(source: &Session, table: &Table, rows: &str) -> SqlResult<()> {
+    for column in &table.columns {
+        let Some(check) = column.format_exactness_check(&column.quoted_name) else { continue };
+        if source.query_json(&format!("SELECT EXISTS (SELECT {rows} AND NOT ({check}))::text"), &[]).await?[0] {
+            return Err(Error::refused(format!(
+                "the text of a value of {}.{} does not reproduce that value; use `branchline restore`",
+                table.original_name, column.quoted_name
+            ))
+            .into());
+        }
+    }
+    Ok(())
+}
+
 /// Returns the number of rows. Checks and generated columns run as the owner of `target_name`.
 pub async fn copy_range(
     source: &Session,
@@ -42,10 +58,15 @@ pub async fn copy_range(
 ) -> SqlResult<u64> {
     let (Table { original_name, columns, .. }, Range { start, end }) = (table, blocks);
     let options = if table.has_binary_format { "(FORMAT binary)" } else { "" };
-    let query =
-        format!("SELECT {columns} FROM ONLY {original_name} WHERE ctid >= '({start},0)' AND ctid < '({end},0)'");
-    let column_list = if columns.is_empty() { String::new() } else { format!("({columns})") };
+    let source_rows = format!("FROM ONLY {original_name} WHERE ctid >= '({start},0)' AND ctid < '({end},0)'");
+    let values = columns.iter().map(|column| column.format_text(&column.quoted_name)).join(", ");
+    let query = format!("SELECT {values} {source_rows}");
+    let names = columns.iter().map(|column| &column.quoted_name).join(", ");
+    let column_list = if names.is_empty() { String::new() } else { format!("({names})") };
     source.execute_statements("SET enable_seqscan = off").await?;
+    if !table.has_binary_format {
+        require_exact_texts(source, table, &source_rows).await?;
+    }
     let query_owner = "SELECT relowner FROM pg_class WHERE oid = $1::regclass";
     let owner = target.client.query_typed_one(query_owner, &[(&target_name, Type::TEXT)]).await?.get(0);
     target.execute_statements(&format!("SET {COPY_ROLE_SETTING} = {owner}")).await?;

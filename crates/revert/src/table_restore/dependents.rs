@@ -10,6 +10,7 @@ use tokio_postgres::types::Type;
 use super::archive::Entry;
 use super::plan::Plan;
 use super::publication::Marker;
+use crate::catalog::load_hypertables;
 use crate::session::{Session, SqlError, SqlResult};
 
 /// The operator can create the missing function, role or schema, and repeat the command.
@@ -80,9 +81,9 @@ async fn try_create_object(
         Err(error) => return Err(error.into()),
         Ok(()) if is_foreign_key => {
             let keys: Vec<(Oid, Oid)> = session.query_json(LIST_NEW_FOREIGN_KEYS, &[]).await?;
-            let referenced_tables = Vec::from_iter(keys.iter().map(|(_, table)| *table));
+            let hypertables = load_hypertables(session).await?.roots;
             // TimescaleDB adds a key to the chunks in an event trigger, and those do not fire in a job.
-            if super::plan::find_hypertable(session, &referenced_tables).await?.is_some() {
+            if keys.iter().any(|(_, table)| hypertables.contains(table)) {
                 Some(format!("it refers to a hypertable, so run `{}`", entry.definition.statements.trim()))
             } else {
                 marker.foreign_keys.extend(keys.iter().filter(|_| needs_validation).map(|(key, _)| key));

@@ -211,8 +211,7 @@ impl Restorer<'_> {
     /// A repeated `request` copies nothing.
     async fn restore_tables(&self, request: &str) -> SqlResult<TableRestoreReport> {
         let Self { context, database, plan, .. } = *self;
-        let staging =
-            staging::StagingGuard::acquire(open_live_session(context, database).await?, &plan.schema_prefix).await?;
+        let staging = staging::StagingGuard::acquire(context, database, &plan.schema_prefix).await?;
         let session = open_live_session(context, database).await?;
         session.client.query_typed(LOCK_REQUEST, &[(&request, Type::TEXT)]).await?;
         let result = match Marker::find(&session, &plan.tables[0].final_name, request).await? {

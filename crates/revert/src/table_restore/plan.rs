@@ -15,6 +15,7 @@ use super::archive::{Entry, parse_archive};
 use super::comparison::{ObjectCalls, TypeDefinitions};
 use super::quote_identifier;
 use super::sequences::load_sequences;
+use crate::catalog::{self, Column};
 use crate::session::{Session, SqlResult};
 
 /// Names are qualified and quoted.
@@ -41,13 +42,15 @@ pub struct Table {
     pub object_columns: Vec<String>,
     pub inherited_columns: Vec<String>,
     pub inherited_constraints: Vec<String>,
-    /// Without generated columns, separated by commas.
-    pub columns: String,
+    /// Without generated columns.
+    #[serde(skip)]
+    pub columns: Vec<Column>,
     /// The stored ones.
     pub generated_columns: Vec<String>,
     pub has_binary_format: bool,
     pub block_count: u32,
-    obstacle: Option<String>,
+    is_unlogged: bool,
+    belongs_to_extension: bool,
 }
 
 /// A table's row of `pg_subscription_rel`, which `pg_dump` omits.
@@ -110,25 +113,23 @@ pub async fn load_tables(
     let parameters =
         [(&roots as _, Type::OID_ARRAY), (&schema_prefix as _, Type::TEXT), (&copy_name as _, Type::TEXT_ARRAY)];
     let query = include_str!("tables.sql").replace("NEW_NAME", NEW_NAME);
-    let tables: Vec<Table> = session.query_json(&query, &parameters).await?;
-    let hypertable = find_hypertable(session, &Vec::from_iter(tables.iter().map(|table| table.oid))).await?;
-    let find_obstacle = |table: &Table| match hypertable == Some(table.oid) {
-        true => Some("an extension manages it; copy its rows from a restored branch".to_owned()),
-        false => table.obstacle.clone(),
-    };
-    match tables.iter().find_map(|table| Some((&table.original_name, find_obstacle(table)?))) {
-        Some((name, obstacle)) => Err(Error::refused(format!("table {name} cannot be restored: {obstacle}")).into()),
-        None => Ok(tables),
+    let mut tables: Vec<Table> = session.query_json(&query, &parameters).await?;
+    let mut descriptions = catalog::load_tables(session, tables.iter().map(|table| table.oid)).await?;
+    for table in &mut tables {
+        let description = descriptions.remove(&table.oid).expect("nobody else changes a snapshot");
+        let problem = match table {
+            Table { is_unlogged: true, .. } => "the history has no rows of an unlogged or temporary table",
+            _ if table.belongs_to_extension || description.is_hypertable || description.is_compressed => {
+                "an extension manages it; copy its rows from a restored branch"
+            }
+            _ => {
+                table.columns = description.columns.into_iter().filter(|column| !column.is_generated).collect();
+                continue;
+            }
+        };
+        return Err(Error::refused(format!("table {} cannot be restored: {problem}", table.original_name)).into());
     }
-}
-
-pub async fn find_hypertable(session: &Session, oids: &[Oid]) -> SqlResult<Option<Oid>> {
-    if session.client.query_typed("SELECT FROM pg_extension WHERE extname = 'timescaledb'", &[]).await?.is_empty() {
-        return Ok(None);
-    }
-    let query = "SELECT oid::text FROM unnest($1) oid WHERE oid IN (
-        SELECT to_regclass(format('%I.%I', hypertable_schema, hypertable_name)) FROM timescaledb_information.hypertables)";
-    Ok(session.query_json(query, &[(&oids, Type::OID_ARRAY)]).await?.pop())
+    Ok(tables)
 }
 
 /// The name of the relation `c` in the result. In a copy of the root `$1[1]`, each name starts with the copy's, `$3[2]`.
@@ -337,7 +338,7 @@ impl Plan {
 
 /// Returns the schema and the name. `text` is quoted as in SQL.
 pub async fn parse_table_name(session: &Session, text: &str, default_schema: &str) -> SqlResult<Vec<String>> {
-    let mut parts = crate::catalog::parse_name(session, text).await?;
+    let mut parts = catalog::parse_name(session, text).await?;
     if parts.len() == 1 {
         parts.insert(0, default_schema.to_owned());
     }

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, HashMap, HashSet};
 
+use branchline_compute_shared::REVERTED_TABLES_SETTING;
 use branchline_jobs::{JobContext, Snapshot};
 use branchline_postgres_format::Oid;
 use branchline_types::{Error, ErrorKind, Result};
@@ -13,7 +14,7 @@ use super::publication::{Marker, run_transaction};
 use super::sequences::{Advances, list_reset_sequences, load_sequences};
 use super::truncation::{Layouts, insert_truncated_rows};
 use super::{DEFAULT_JOB_COUNT, Restorer, open_live_session};
-use crate::catalog::{find_table, list_unlogged_tables, parse_name};
+use crate::catalog::{find_table, list_descendants, list_unlogged_tables, parse_name};
 use crate::reversal::revert_each_row;
 use crate::session::{Session, SqlError, SqlResult};
 use crate::wal::{Files, find_commits};
@@ -47,9 +48,8 @@ fn require_same_schema(expected: &[Entry], actual: &[Entry]) -> Result<()> {
 async fn exclude_unlogged_tables(later: &Session, task: &RevertTask, truncated: &mut Vec<Oid>) -> SqlResult<()> {
     let mut skipped_tables = Vec::new();
     for name in &task.options.skip_tables {
-        let table = find_table(later, &parse_name(later, name).await?).await?;
-        let query = "SELECT $1::text UNION SELECT relid::oid::text FROM pg_partition_tree($1)";
-        skipped_tables.extend(later.query_json::<Oid>(query, &[(&table, Type::OID)]).await?);
+        skipped_tables
+            .extend(list_descendants(later, &[find_table(later, &parse_name(later, name).await?).await?]).await?);
     }
     let query = "SELECT ftrelid::text FROM pg_foreign_table JOIN pg_class c ON c.oid = ftrelid
         JOIN pg_namespace n ON n.oid = relnamespace WHERE nspname || '.' || relname = ANY ($1)";
@@ -70,6 +70,16 @@ async fn exclude_unlogged_tables(later: &Session, task: &RevertTask, truncated: 
         true => Err(Error::refused("the transaction has truncated no logged table").into()),
         false => Ok(()),
     }
+}
+
+/// Makes `history` list the open transaction as a reversal.
+async fn announce_reverted_tables(target: &Session, tables: &[Table]) -> SqlResult<()> {
+    let names = Vec::from_iter(tables.iter().map(|table| &table.root_name));
+    let statement = format!(
+        "SELECT set_config('{REVERTED_TABLES_SETTING}', string_agg(nspname || '.' || relname, E'\\n'), true)
+        FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace WHERE c.oid IN (SELECT to_regclass(unnest($1)))"
+    );
+    Ok(target.client.query_typed(&statement, &[(&names, Type::TEXT_ARRAY)]).await.map(drop)?)
 }
 
 struct Outcome {
@@ -219,6 +229,7 @@ impl Reverter<'_> {
                             }
                             result => result?,
                         }
+                        announce_reverted_tables(target, tables).await?;
                         marker = Marker {
                             row_counts,
                             warnings: advances.warnings.clone(),

@@ -2,6 +2,8 @@
 
 use std::sync::Arc;
 
+use branchline_jobs::JobContext;
+use branchline_postgres_format::Oid;
 use tokio_postgres::Client;
 
 use crate::session::{Session, SqlResult};
@@ -29,8 +31,12 @@ pub fn generate_schema_prefix() -> String {
 pub struct StagingGuard(Arc<Client>);
 
 impl StagingGuard {
-    /// Also removes what interrupted attempts have left.
-    pub async fn acquire(session: Session, schema_prefix: &str) -> SqlResult<Self> {
+    /// Also removes what interrupted attempts have left. Its session is not the job's, because a cancellation ends those.
+    pub async fn acquire(context: &JobContext, database: Oid, schema_prefix: &str) -> SqlResult<Self> {
+        let session =
+            Session::open(async |name| context.host.sessions.open_session(context.branch, name).await, database)
+                .await?;
+        super::configure_target(&session).await?;
         let lock = format!("SELECT pg_advisory_lock(hashtextextended('{schema_prefix}', 0))");
         session.execute_statements(&format!("{DROP_SCHEMAS}; {lock}")).await?;
         Ok(Self(Arc::new(session.client)))

@@ -22,21 +22,19 @@ SELECT json_build_object(
             AND ARRAY[t.oid, typelem, typbasetype] && '{regclass, regtype, regproc, regprocedure}'::regtype[]::oid[] ORDER BY attnum),
     'inherited_columns', ARRAY(SELECT attname FROM pg_attribute WHERE attrelid = c.oid AND NOT attislocal),
     'inherited_constraints', ARRAY(SELECT conname FROM pg_constraint WHERE conrelid = c.oid AND NOT conislocal),
-    'columns', coalesce(columns, ''),
     'generated_columns', ARRAY(
         SELECT quote_ident(attname) FROM pg_attribute WHERE attrelid = c.oid AND attgenerated = 's' AND NOT attisdropped ORDER BY attnum),
     'has_binary_format', coalesce(has_binary_format, true),
     'block_count', coalesce(pg_relation_size(c.oid) / 8192, 0),
-    'obstacle', CASE
-        WHEN relpersistence <> 'p' THEN 'the history has no rows of an unlogged or temporary table'
-        WHEN EXISTS (SELECT FROM pg_depend WHERE deptype = 'e' AND (classid, objid) IN ((c.tableoid, c.oid), (n.tableoid, n.oid)))
-            THEN 'an extension manages it; copy its rows from a restored branch'
-    END)::text
+    'is_unlogged', relpersistence <> 'p',
+    'belongs_to_extension', EXISTS (
+        SELECT FROM pg_depend WHERE deptype = 'e' AND (classid, objid) IN ((c.tableoid, c.oid), (n.tableoid, n.oid))))::text
 FROM members JOIN pg_class c USING (oid) JOIN pg_namespace n ON n.oid = relnamespace,
 LATERAL (SELECT $2 || n.oid, coalesce($3[1], nspname), NEW_NAME) names (staging_schema, final_schema, new_name),
 LATERAL (
-    SELECT string_agg(quote_ident(attname), ', ' ORDER BY attnum),
-        bool_and(atttypid < 16384 AND t.typtype <> 'c' AND t.typreceive <> 0 AND element.typreceive IS DISTINCT FROM 0)
+    -- The binary format of xml has no declaration, and is always UTF-8.
+    SELECT bool_and(atttypid < 16384 AND t.typtype <> 'c' AND t.typreceive <> 0 AND element.typreceive IS DISTINCT FROM 0
+        AND 'xml'::regtype NOT IN (t.oid, t.typelem))
     FROM pg_attribute JOIN pg_type t ON t.oid = atttypid LEFT JOIN pg_type element ON element.oid = t.typelem
-    WHERE attrelid = c.oid AND attnum > 0 AND attgenerated = '') attributes (columns, has_binary_format)
+    WHERE attrelid = c.oid AND attnum > 0 AND attgenerated = '') attributes (has_binary_format)
 ORDER BY c.oid = ANY ($1) DESC, c.oid

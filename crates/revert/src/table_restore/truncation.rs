@@ -12,8 +12,8 @@ use crate::session::{Session, SqlResult};
 
 const NEXT_STEP: &str = "`branchline table restore --as` restores the earlier rows as another table";
 
-/// The name, the file and the columns of each table. Another file means that it may have been truncated again.
-const LIST_LAYOUTS: &str = "SELECT json_build_array(oid::regclass, relfilenode, ARRAY(
+/// The name, the root, the file and the columns of each table. Another file means that it may have been truncated again.
+const LIST_LAYOUTS: &str = "SELECT json_build_array(oid::regclass, pg_partition_root(oid)::oid, relfilenode, ARRAY(
         SELECT (attnum, attname, atttypid, atttypmod, attgenerated) FROM pg_attribute WHERE attrelid = c.oid AND attnum > 0 ORDER BY attnum
     ))::text FROM pg_class c WHERE oid = ANY ($1) ORDER BY oid";
 /// The table, and the statements that disable and enable each of the users' insert triggers. Those of constraints stay in force.
@@ -46,7 +46,7 @@ impl<'a> Layouts<'a> {
     pub async fn require_unchanged(&self, target: &Session) -> SqlResult<()> {
         if list_layouts(target, self.tables).await? != self.layouts {
             return Err(Error::refused(format!(
-                "a table was dropped, renamed, rewritten or truncated since, or its columns have changed; {NEXT_STEP}"
+                "a table was dropped, renamed, attached, detached, rewritten or truncated since, or its columns have changed; {NEXT_STEP}"
             ))
             .into());
         }
