@@ -132,6 +132,10 @@ def check_ending_b_issues_no_id_of_trigger_again(context):
     shop.run_writes(f"DROP SEQUENCE invoice_ids; CREATE SEQUENCE {name} START 101; {create_function.format(name)}")
     last_issued_id = shop.insert_orders(100, "invoices")
     result = shop.move_writes("before")
+    if context.should_inject_fault and result.exit_code == 3:
+        assert_true("public.invoice_numbers" in str(result.value), f"the refusal names no sequence: {result}")
+        run_query(shop.cluster.get_uri("shop/before"), f"SELECT setval('invoice_ids', {last_issued_id})")
+        result = shop.move_writes("before")
     require_equal(f"exit code of {result}", result.exit_code, 0)
     next_id, unmatched = shop.insert_orders(1, "invoices"), result.value["left_behind"].get("unmatched_sequences")
     assert_true(next_id > last_issued_id, f"{next_id=} {last_issued_id=} after {result} with {unmatched=}")

@@ -33,13 +33,13 @@ pub async fn follow_storage_limit(records: &Records, branch: BranchId, server: &
     while let Ok(is_exceeded) = apply_storage_limit(records, branch, server) {
         let wait_for_change =
             || records.token_grants.wait_until(|_| (is_limit_exceeded(records, &owner) != is_exceeded).then_some(()));
-        if is_exceeded
-            && timeout(STATEMENT_TIMEOUT, wait_for_change()).await.is_err()
+        if !is_exceeded {
+            wait_for_change().await;
+        } else if timeout(STATEMENT_TIMEOUT, wait_for_change()).await.is_err()
+            // It repeats, because a running statement can begin to write at any time.
             && let Err(error) = server.admin.execute_statements(END_WRITERS_SQL).await
         {
             tracing::warn!(%error, "the writers above a token's storage limit were not ended");
-            continue;
         }
-        wait_for_change().await;
     }
 }

@@ -7,7 +7,7 @@ use branchline_metadata::records::{
 };
 use branchline_metadata::{Transaction, Versioned, define_record};
 use branchline_rpc::calls::agent::{BRANCH_OWNER_ROLE, CreateOwnerRole, RevokeStaleLogin, SetRoleLogin};
-use branchline_types::{BranchId, Error, Result, Secret};
+use branchline_types::{BranchId, Error, ErrorKind, Result, Secret};
 use futures::StreamExt;
 use serde::{Deserialize, Serialize};
 
@@ -292,6 +292,18 @@ pub async fn issue_login(
                 controller.call_node(&node, &call, CREATE_ROLE_TIMEOUT).await?;
                 if call.verifier.is_some() {
                     return Ok(Secret::new(role_password));
+                }
+                if logins.role_verifiers.len() >= MAX_ROLE_LOGINS {
+                    // A reset keeps the logins of roles that the branch no longer has.
+                    for role in Vec::from_iter(logins.role_verifiers.keys().cloned()) {
+                        let check = SetRoleLogin { branch, grant_id, role, verifier: None };
+                        match controller.call_node(&node, &check, CREATE_ROLE_TIMEOUT).await {
+                            Err(error) if error.kind == ErrorKind::Refused => {
+                                _ = logins.role_verifiers.remove(&check.role)
+                            }
+                            result => result?,
+                        }
+                    }
                 }
                 if logins.role_verifiers.len() >= MAX_ROLE_LOGINS {
                     return Err(Error::refused(format!(

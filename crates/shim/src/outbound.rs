@@ -36,6 +36,10 @@ pub fn has_created_socket() -> bool {
 
 /// Runs before each statement. The descriptors stay open for their owners, which see a lost connection.
 pub fn shut_down_revoked_sockets() {
+    // A transaction that an endpoint admitted may finish with its outbound connections.
+    if crate::admission::is_admitted() && crate::route::has_endpoint() {
+        return;
+    }
     let mut sockets = OUTBOUND_SOCKETS.lock().expect("a panic aborts");
     if sockets.is_empty() || get_server().get_routing().is_ok_and(|routing| routing.may_connect_outbound()) {
         return;
@@ -45,6 +49,14 @@ pub fn shut_down_revoked_sockets() {
             // SAFETY: the arguments are integers.
             unsafe { libc::shutdown(descriptor, libc::SHUT_RDWR) };
         }
+    }
+}
+
+/// Runs before each `send`, because a statement can outlast the branch's outbound access.
+pub fn shut_down_if_revoked(descriptor: c_int) {
+    let inode = OUTBOUND_SOCKETS.lock().expect("a panic aborts").get(&descriptor).copied();
+    if inode.is_some() && inode == find_socket_inode(descriptor) {
+        shut_down_revoked_sockets();
     }
 }
 

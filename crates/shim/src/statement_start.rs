@@ -8,17 +8,14 @@ use crate::files::use_page_reader;
 use crate::lease::{check_login_input, check_snapshot_lease};
 use crate::postgres::{has_failed_transaction, is_in_recovery, is_serving_client, read_global, sys};
 use crate::read_only::enforce_read_only;
-use crate::route::{has_endpoint, take_new_gateway_connection};
+use crate::route::take_new_gateway_connection;
 use crate::server::get_server;
 use crate::{outcome, release};
 
 /// `has_old_snapshot` tells whether the statement needs no new snapshot, and so may run on a replaced server.
 pub fn admit_statement(has_old_snapshot: impl Fn() -> bool) {
     crate::job_gate::begin_job();
-    // A transaction that an endpoint admitted may finish with its outbound connections.
-    if !is_admitted() || !has_endpoint() {
-        crate::outbound::shut_down_revoked_sockets();
-    }
+    crate::outbound::shut_down_revoked_sockets();
     take_io_error();
     crate::late_cancellation::resume_cancellation();
     if !has_failed_transaction() && (get_server().has_lease() || !has_old_snapshot()) {

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use branchline_metadata::records::UnmatchedSequence;
 use branchline_rpc::calls::endpoint_state::{DatabaseSequences, Sequence, SequenceAdvance};
 use branchline_rpc::calls::history::FormerNames;
-use branchline_types::{CatalogText, Error, SequenceRewind};
+use branchline_types::{CatalogText, Error, Result, SequenceRewind};
 
 /// The OID counter wraps around, so only this many OIDs after a fork's counter count as newer than the fork.
 const MAX_UNSHARED_OID_COUNT: u32 = 1 << 30;
@@ -293,6 +293,44 @@ impl<'a> SourcePositions<'a> {
         unmatched
     }
 
+    /// Refuses a used sequence of the source's `head` without a counterpart, if a function or a trigger can have taken it in
+    /// place of a sequence of the target that is behind it. No catalog tells which sequence such code uses.
+    pub fn check_unknown_replacements(&self, head: &[DatabaseSequences]) -> Result<()> {
+        let matches: Vec<_> = self.iterate_matches(head).collect();
+        let kept_keys: HashSet<_> = matches.iter().map(|(key, ..)| *key).collect();
+        let defaults = matches.iter().filter(|(.., sequence)| !sequence.default_column_hashes.is_empty());
+        let kept_default_keys: HashSet<_> = defaults.map(|(key, ..)| *key).collect();
+        for (database, sequence) in iterate_source_sequences(head) {
+            if !sequence.is_called || !self.list_current_counterparts(database, sequence).is_empty() {
+                continue;
+            }
+            let databases = self.list_database_counterparts(database.oid, Some(&database.name));
+            let can_be_replaced = |(key, other): &(SequenceKey, &Sequence)| {
+                let is_replaceable = match sequence.default_column_hashes.is_empty() {
+                    true => !kept_default_keys.contains(key),
+                    false => other.default_column_hashes.is_empty() && !kept_keys.contains(key),
+                };
+                let position = (sequence.last_value, true);
+                is_replaceable
+                    && databases.contains(&key.0)
+                    && other.increment.signum() == sequence.increment.signum()
+                    && self.target.is_behind(*key, position)
+                    && self
+                        .positions
+                        .get(key)
+                        .is_none_or(|mark| get_progress(other, *mark) < get_progress(other, position))
+            };
+            if let Some((_, other)) = self.target.iterate_sequences().find(can_be_replaced) {
+                return Err(Error::refused(format!(
+                    "sequence {} in database {} has issued values up to {}, and the new branch lacks it; if it has replaced {}, \
+                     advance that with setval on the new branch, and otherwise create it there",
+                    sequence.name, database.name, sequence.last_value, other.name
+                )));
+            }
+        }
+        Ok(())
+    }
+
     pub fn add_position(&mut self, key: SequenceKey, position: Position) {
         let furthest = self.positions.entry(key).or_insert(position);
         *furthest =
@@ -335,6 +373,42 @@ mod tests {
                 Sequence { oid: 1, last_value: 10, increment, min_value: -100, max_value: 100, ..Default::default() };
             let advance = build_target(sequence).build_advance((5, 1), position, true);
             assert_eq!(advance.map(|advance| (advance.last_value, advance.is_called)), expected, "{position:?}");
+        }
+    }
+
+    #[test]
+    fn sequence_without_counterpart_is_refused_only_if_it_can_replace_one_that_is_behind() {
+        let build_sequence = |name_hash: i64, last_value, has_default: bool| Sequence {
+            oid: name_hash as u32,
+            name_hash,
+            default_column_hashes: Vec::from_iter(has_default.then_some(-name_hash)),
+            last_value,
+            is_called: true,
+            increment: 1,
+            ..Default::default()
+        };
+        for (old_has_default, is_old_kept, new_has_default, new_value, is_refused) in [
+            (false, false, false, 200, true),
+            (false, true, false, 200, true),
+            (false, false, true, 200, true),
+            (true, false, false, 200, true),
+            (false, false, false, 100, false),
+            (false, true, true, 200, false),
+            (true, true, false, 200, false),
+            (true, false, true, 200, false),
+        ] {
+            let old = build_sequence(1, 100, old_has_default);
+            let target = build_target(old.clone());
+            let sequences =
+                [build_sequence(2, new_value, new_has_default)].into_iter().chain(is_old_kept.then_some(old));
+            let head = DatabaseSequences {
+                oid: 5,
+                name: "sales".into(),
+                sequences: sequences.collect(),
+                ..Default::default()
+            };
+            let result = SourcePositions::new(&target).check_unknown_replacements(&[head]);
+            assert_eq!(result.is_err(), is_refused, "{old_has_default} {is_old_kept} {new_has_default} {new_value}");
         }
     }
 

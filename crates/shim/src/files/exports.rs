@@ -423,6 +423,7 @@ export_functions! {
             let bytes = slice::from_raw_parts(buffer.cast(), count);
             convert_result(early_release::send_when_durable(socket, bytes, send_to_client).map_err(Into::into))
         } else {
+            crate::outbound::shut_down_if_revoked(socket);
             let permission = if crate::release::may_send(socket) { Ok(()) } else { Err(Errno::PIPE.into()) };
             continue_call(permission, || syscall(libc::SYS_sendto, socket, buffer, count, flags, ptr::null::<c_void>(), 0))
         }
