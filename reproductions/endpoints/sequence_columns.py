@@ -205,7 +205,12 @@ def check_ids_continue_for_each_fork_in_migration(context):
             remainders[schema] = steps[index:]
     shop.cluster.require_command("branch", "create", "shop/before")
     last_ids = {schema: max(run_steps(schema, *steps, insertion)) for schema, steps in remainders.items()}
-    report = str(shop.move_writes("before").value["left_behind"])
+    result = shop.move_writes("before")
+    if context.should_inject_fault:
+        # Only a function's body relates its sequence to the column, so that migration would repeat IDs.
+        assert_true(result.exit_code == 3 and "sequence function_0.big " in str(result.value), f"move: {result}")
+        result = shop.move_writes("before", "--force")
+    report = str(result.value["left_behind"].get("unmatched_sequences"))
     repeated = [name for name in last_ids if min(run_steps(name, insertion)) <= last_ids[name] and name not in report]
     assert_equal("schemas that repeat an ID without a report", repeated, [])
 

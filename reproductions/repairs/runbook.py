@@ -134,7 +134,7 @@ def check_ending_b_issues_no_id_of_trigger_again(context):
     result = shop.move_writes("before")
     if context.should_inject_fault and result.exit_code == 3:
         assert_true("public.invoice_numbers" in str(result.value), f"the refusal names no sequence: {result}")
-        run_query(shop.cluster.get_uri("shop/before"), f"SELECT setval('invoice_ids', {last_issued_id})")
+        run_query(shop.get_branch_uri("before"), f"SELECT setval('invoice_ids', {last_issued_id})")
         result = shop.move_writes("before")
     require_equal(f"exit code of {result}", result.exit_code, 0)
     next_id, unmatched = shop.insert_orders(1, "invoices"), result.value["left_behind"].get("unmatched_sequences")

@@ -241,7 +241,9 @@ pub async fn recover_log(
             description,
             "the command `branch recover`",
         );
-        Ok((Transaction::new().put_record(&event), Some(RecoveredEnd { lsn: end.lsn, time: end.commit_time })))
+        let transaction = Transaction::new().put_record(&event);
+        let transaction = endpoint_transfer::add_login_invalidation(controller, transaction, branch, end.lsn).await?;
+        Ok((transaction, Some(RecoveredEnd { lsn: end.lsn, time: end.commit_time })))
     };
     let end = request.commit_once(controller, "recover", force_recovery).await?;
     if record.deleted_at.is_some() {

@@ -6,11 +6,11 @@
 use std::collections::HashSet;
 use std::time::Duration;
 
-use branchline_metadata::Versioned;
 use branchline_metadata::records::{DatabaseRecord, EndpointRecord};
+use branchline_metadata::{Transaction, Versioned};
 use branchline_rpc::calls::agent::GetCommittedLsn;
 use branchline_rpc::calls::endpoint_state::{ListAmbiguousRoles, LoginSource, Logins, ReadLogins, ReplaceLogins};
-use branchline_types::{BranchId, CatalogText, Error, Result, ResultExt};
+use branchline_types::{BranchId, CatalogText, Error, Lsn, Result, ResultExt};
 
 use super::reader::{BranchReader, call_server};
 use crate::api::Target;
@@ -106,6 +106,21 @@ pub async fn follow_logins(
         tracing::warn!(database = database.name, %name, "a role is not copied to `reads`, because its name is ambiguous");
     }
     target.copy_logins(&source, logins).await
+}
+
+/// Makes the next pass copy production's logins again, after a forced recovery has discarded the WAL after `end_lsn`.
+pub async fn add_login_invalidation(
+    controller: &Controller,
+    transaction: Transaction,
+    branch: BranchId,
+    end_lsn: Lsn,
+) -> Result<Transaction> {
+    let Some(stored) = controller.metadata.get_record::<ReplacedLoginsRecord>(&branch).await? else {
+        return Ok(transaction);
+    };
+    let lsn = stored.lsn.filter(|lsn| *lsn < end_lsn);
+    let source_digest = stored.source_digest.as_ref().map(|_| UNKNOWN_DIGEST.to_owned());
+    Ok(transaction.put_record(&ReplacedLoginsRecord { branch, lsn, source_digest }))
 }
 
 fn remove_roles(mut logins: Logins, names: &[CatalogText]) -> Logins {

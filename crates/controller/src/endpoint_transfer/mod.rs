@@ -12,5 +12,5 @@ mod sequences;
 mod writes;
 
 pub use archiving::{run_timeline_swap, wait_for_archive_timeline};
-pub use logins::{LoginPolicy, follow_logins, prepare_logins};
+pub use logins::{LoginPolicy, add_login_invalidation, follow_logins, prepare_logins};
 pub use writes::{check_source, complete_transfer, prepare_transfer};

@@ -11,6 +11,7 @@ use branchline_types::{CatalogText, Error, Result, SequenceRewind};
 const MAX_UNSHARED_OID_COUNT: u32 = 1 << 30;
 /// A new server starts a sequence at most this many steps after its last value.
 const MAX_LOGGED_STEP_COUNT: i128 = 32;
+const MAX_NAMED_CANDIDATES: usize = 20;
 
 /// The OIDs of a database and of a sequence on the target.
 pub type SequenceKey = (u32, u32);
@@ -312,6 +313,8 @@ impl<'a> SourcePositions<'a> {
                 };
                 let position = (sequence.last_value, true);
                 is_replaceable
+                    // The source has never had one that the target created after their fork.
+                    && self.is_shared_oid(key.1)
                     && databases.contains(&key.0)
                     && other.increment.signum() == sequence.increment.signum()
                     && self.target.is_behind(*key, position)
@@ -320,11 +323,16 @@ impl<'a> SourcePositions<'a> {
                         .get(key)
                         .is_none_or(|mark| get_progress(other, *mark) < get_progress(other, position))
             };
-            if let Some((_, other)) = self.target.iterate_sequences().find(can_be_replaced) {
+            let candidates = self.target.iterate_sequences().filter(can_be_replaced).take(MAX_NAMED_CANDIDATES);
+            let names = Vec::from_iter(candidates.map(|(_, other)| other.name.to_string()));
+            if !names.is_empty() {
                 return Err(Error::refused(format!(
                     "sequence {} in database {} has issued values up to {}, and the new branch lacks it; if it has replaced {}, \
                      advance that with setval on the new branch, and otherwise create it there",
-                    sequence.name, database.name, sequence.last_value, other.name
+                    sequence.name,
+                    database.name,
+                    sequence.last_value,
+                    names.join(" or ")
                 )));
             }
         }
@@ -407,7 +415,8 @@ mod tests {
                 sequences: sequences.collect(),
                 ..Default::default()
             };
-            let result = SourcePositions::new(&target).check_unknown_replacements(&[head]);
+            let positions = SourcePositions { first_unshared_oid: Some(2), ..SourcePositions::new(&target) };
+            let result = positions.check_unknown_replacements(&[head]);
             assert_eq!(result.is_err(), is_refused, "{old_has_default} {is_old_kept} {new_has_default} {new_value}");
         }
     }

@@ -25,6 +25,8 @@ use crate::preconditions::Preconditions;
 const COMPLETION_TIMEOUT: Duration = Duration::from_secs(20);
 /// Extends that bound if the second pass of a forced move has failed.
 const SLOT_DROP_TIMEOUT: Duration = Duration::from_secs(5);
+/// Extends that bound after a second pass that has succeeded.
+const ARCHIVE_TIMEOUT: Duration = Duration::from_secs(10);
 const MAX_NAMED_TRANSACTIONS: usize = 50;
 const MAX_NAMED_SEQUENCES: usize = 1000;
 const FORCE_HINT: &str = "cannot carry over the logins and sequences (--force moves the endpoint anyway)";
@@ -185,6 +187,19 @@ async fn check_own_links(controller: &Controller, branches: [BranchId; 2]) -> Re
     try_join_all(nodes.iter().map(|node| crate::observer::check_own_link(controller, node))).await.map(drop)
 }
 
+/// The metadata backup must not have the move without the logins and sequences, which are ordinary WAL of `target`. A log
+/// that cannot be archived does not stop production.
+async fn archive_transfer(controller: &Controller, target: BranchId, mut report: TransferReport) -> TransferReport {
+    let archival = async { controller.log.archive_wal_up_to(target, controller.log.get_head(target).await?.lsn).await };
+    if let Err(error) = tokio::time::timeout(ARCHIVE_TIMEOUT, archival).await.map_err(Error::unavailable).flatten() {
+        let warning = format!(
+            "the logins and sequences have not reached the object store yet, so a recovery from it alone would undo them: {error}"
+        );
+        report.warning = Some(report.warning.map_or(warning.clone(), |first| format!("{first}; {warning}")));
+    }
+    report
+}
+
 /// Returns the endpoint's next `transfer`, which is not `Pending`. `fence_result` tells whether the source is fenced.
 ///
 /// Several controllers can run it at once, so `preconditions` must fail once one of them has recorded its result.
@@ -241,7 +256,13 @@ pub async fn complete_transfer(
     };
     let result: Result<_> =
         tokio::time::timeout(COMPLETION_TIMEOUT, copy_state).await.map_err(Error::unavailable).flatten();
-    let Err(error) = result else { return result };
+    let error = match result {
+        Ok(Some(Transfer::Completed(report))) => {
+            return Ok(Some(Transfer::Completed(archive_transfer(controller, target, report).await)));
+        }
+        Ok(outcome) => return Ok(outcome),
+        Err(error) => error,
+    };
     check_own_links(controller, [transfer.source, target]).await?;
     if !transfer.is_forced {
         return Ok(Some(Transfer::Reverted(Error::internal(format!("{FORCE_HINT}: {error}")))));
