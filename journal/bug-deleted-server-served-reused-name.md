@@ -7,7 +7,7 @@
 **Cause.** A deletion skipped an unreachable host, and nothing sealed the log.
 
 **Fix.** `release.rs` waits until a deleted branch's epoch is closed, and fences a server that is not stopping cleanly. Every reuse of a branch's or a
-database's name requires that, as does an undelete under another name, so it covers expiry too. A deletion attempts it, but succeeds without it, because a branch whose log is lost
+database's name requires that, as does an undelete under another name, so it covers expiry too. A reset moves the name first, so the start of its new server requires it. A deletion attempts it, but succeeds without it, because a branch whose log is lost
 must stay deletable. For the same reason, a failed fence is accepted if the writer has ended.
 
 **Cost.** A name cannot be reused while both its earlier server and that server's log are unreachable. A deletion on a lost host takes the time of a fence.

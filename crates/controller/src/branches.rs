@@ -30,7 +30,7 @@ pub async fn reserve_name(
 ) -> Result<Transaction> {
     names::validate_name("branch", name)?;
     let transaction = require_unused_name(controller, database, name).await?;
-    release::release_branch_name(controller, database.id, name).await?;
+    release::release_branch_name(controller, id, name).await?;
     Ok(transaction.put_record(&BranchNameRecord { name: name.into(), id, has_owner }))
 }
 

@@ -123,6 +123,10 @@ pub async fn assign_compute(controller: &Controller, branch: BranchId, priority:
             return Ok(());
         }
         let record = names::get_live_branch(controller, branch).await?;
+        if record.original_id.is_some() {
+            // A reset takes the name first, and its request can end before it has released the previous server.
+            Box::pin(crate::release::release_branch_name(controller, branch, &record.name)).await?;
+        }
         let transaction = Transaction::new()
             .require_unchanged(&record)
             .require_current(&branch, current.as_ref())

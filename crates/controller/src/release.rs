@@ -83,10 +83,10 @@ fn has_open_epoch(controller: &Controller, branch: BranchId) -> bool {
     controller.log.get_logs().get_record(&branch).is_some_and(|log| log.get_open_epoch().is_some())
 }
 
-/// Releases every branch that has had `name`. No branch may have it now.
-pub async fn release_branch_name(controller: &Controller, database: DatabaseId, name: &str) -> Result<()> {
-    let mut branches = controller.branches.list_records(&database);
-    branches.retain(|branch| branch.name == name);
+/// Releases every other branch that has had `name`, which `successor` has or is about to get.
+pub async fn release_branch_name(controller: &Controller, successor: BranchId, name: &str) -> Result<()> {
+    let mut branches = controller.branches.list_records(&successor.get_database());
+    branches.retain(|branch| branch.name == name && branch.id != successor);
     // The cache of the logs can lack the last one's epoch.
     let latest = branches.iter().max_by_key(|branch| branch.revision).map(|branch| branch.id);
     let ids =
