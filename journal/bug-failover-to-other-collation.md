@@ -7,6 +7,7 @@
 **Fix.** The agent refuses every start, promotion after a failure and replica whose collation versions differ from those of the
 branch's last server (`compute-agent/src/dependencies/admission.rs`). The controller keeps trying other hosts.
 `swap --accept-collation-change` writes the new versions into the branch's record, which needs no new format.
+An import had the same gap, and is refused without that flag.
 
 |Option|Judgment|
 |---|---|
@@ -18,10 +19,12 @@ branch's last server (`compute-agent/src/dependencies/admission.rs`). The contro
 The record follows DDL by about a second. So a restart also compares the server with the versions that `initdb` stored, and reads
 the catalogs if they differ. An inherited record proves nothing, because the parent can have changed its installation alone.
 
-**Limits.** A token's branch has no record of a collation that only it uses. An import is not compared with its source's versions.
+**Limits.** A token's branch has no record of a collation that only it uses. An import compares the source's versions only at
+its start, and only in databases that allow connections.
 If the host's record is outdated, background workers run until the query has answered.
 
 **Cost.** A branch without a matching host is down until an operator decides. A restart runs one more login and query.
 
 **Tests.** `failover_to_other_collation_version_accepts_no_duplicate_key`, `unplanned_starts_prefer_matching_hosts`,
-`collation_that_no_record_has_waits_for_matching_host`, `stopped_branches_start_after_accepted_collation_change`.
+`collation_that_no_record_has_waits_for_matching_host`, `stopped_branches_start_after_accepted_collation_change`,
+`import_refuses_other_collation_version`.

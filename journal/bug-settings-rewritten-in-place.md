@@ -10,4 +10,5 @@ a promoted replica used to compare with the settings of its start, and would hav
 
 **Cost.** None.
 
-**Tests.** `update_of_one_setting_never_resets_another`, `settings_survive_update_during_full_disk`.
+**Tests.** `update_of_one_setting_never_resets_another`, `settings_survive_update_during_full_disk`,
+`reader_of_old_configuration_sees_all_of_it`.

@@ -7,6 +7,7 @@ import time
 from pathlib import Path
 
 from reproductions.harness import (
+    REFUSED_EXIT_CODE,
     QueryFailure,
     assert_equal,
     define_case,
@@ -15,11 +16,13 @@ from reproductions.harness import (
     run_query,
     run_statement,
     start_thread,
+    try_query,
     try_statement,
     wait_until,
 )
 from reproductions.support.databases import CREATE_TABLES, FAST_STORAGE_FLAGS, retry_query
 from reproductions.support.nodes import replace_configuration, restart_nodes
+from reproductions.support.replication import start_source
 from reproductions.support.stock import create_shared_directory
 from reproductions.swap.unlogged_rows import assert_swap_restarted_nothing, start_blocked_swap
 
@@ -81,6 +84,22 @@ def check_failover_to_other_collation_version_accepts_no_duplicate_key(context):
     if not isinstance(result, QueryFailure):
         counts = run_query(uri, 'SELECT count(*), count(DISTINCT name COLLATE "C") FROM labels')
         assert_equal(f"rows and distinct primary keys after {result=}", counts, [(3000, 3000)])
+
+
+@define_case(timeout_seconds=150)
+def check_import_refuses_other_collation_version(context):
+    """Trigger: the hosts have another ICU version than the source. Control: they have the same."""
+    cluster, source = context.start_cluster(*FAST_STORAGE_FLAGS), start_source(context)
+    run_query(source.uri, 'CREATE TABLE labels (name text COLLATE "en-x-icu" PRIMARY KEY)')
+    arguments = ("database", "import", "shop", "--cache-size", "32MB", "--cutover", "--from", source.uri)
+    if context.should_inject_fault:
+        cluster.require_command("swap", "--all", "--postgres", create_installation_with_other_icu(context))
+        result = cluster.run_command(*arguments)
+        actual = result.exit_code, "labels_pkey" in str(result)
+        assert_equal(f"exit code of {result}, and whether it names the index", actual, (REFUSED_EXIT_CODE, True))
+        arguments += ("--accept-collation-change",)
+    cluster.require_command(*arguments)
+    assert_equal("result of the rebuild", try_query(cluster.get_uri("shop"), "REINDEX TABLE labels"), "REINDEX")
 
 
 @define_case(timeout_seconds=120)

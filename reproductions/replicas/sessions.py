@@ -39,6 +39,24 @@ def connect_to_replica(context, uri):
 
 
 @define_case(timeout_seconds=120)
+def check_slow_client_with_pinned_page_does_not_stop_replay(context):
+    """An export has pinned a page, and its client has stopped reading. Trigger: VACUUM prunes that page."""
+    create_parcels = "CREATE TABLE parcels WITH (autovacuum_enabled = off) AS SELECT generate_series(1, 10) AS id"
+    database, uri = start_database(context, 1, CREATE_ORDERS, create_parcels, "DELETE FROM parcels WHERE id = 10")
+    report, export = connect_to_replica(context, uri), connect_to_replica(context, uri)
+    query = "SELECT count(*) FROM customers"
+    run_statement(report, BEGIN_REPORT)
+    expected = run_statement(report, query)
+    export.pgconn.send_query(b"COPY (SELECT id, repeat('x', 20000000) FROM parcels) TO STDOUT")
+    time.sleep(2)
+    if context.should_inject_fault:
+        run_query(database.writes_uri, "VACUUM (TRUNCATE off) parcels")
+    # VACUUM does not flush its WAL, but any later commit does.
+    run_query(database.writes_uri, "CREATE TABLE other ()")
+    assert_equal("report on another table", try_statement(report, query), expected)
+
+
+@define_case(timeout_seconds=120)
 def check_slow_client_does_not_stop_replay(context):
     """ALTER TABLE conflicts with an export. Trigger: the export's client has stopped reading."""
     database, uri = start_database(context, 1, CREATE_ORDERS)

@@ -198,6 +198,20 @@ mod tests {
         assert_eq!(output, format!("{value}\n"));
     }
 
+    #[tokio::test]
+    async fn reader_of_old_configuration_sees_all_of_it() {
+        let parent = tempfile::tempdir().unwrap();
+        let directory = ServerDirectory::create(parent.path()).unwrap();
+        write_configuration(&directory, &[("timezone".into(), "Asia/Tokyo".into())].into()).unwrap();
+        let paths = [CONFIGURATION_PATH, "pg_hba.conf"];
+        let readers = paths.map(|path| (directory.open_file(path).unwrap(), directory.read_file(path).unwrap()));
+        write_settings(&directory, &Settings::new()).unwrap();
+        write_login_rules(&directory, false).unwrap();
+        for (file, expected) in readers {
+            assert_eq!(std::io::read_to_string(file).unwrap().into_bytes(), expected);
+        }
+    }
+
     #[test]
     fn malformed_and_managed_settings_are_refused() {
         for name in ["", "a b", "a\nfsync", "a..b", "1a", "include", "FSYNC", "Port", "branchline.read_only"] {

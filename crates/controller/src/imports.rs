@@ -112,7 +112,8 @@ pub async fn start_import(controller: &Controller, request: &RequestId, options:
         database.superuser = source.superuser;
         database.superuser_password = source.password.unwrap_or(database.superuser_password);
         database.access_rules = Some(load_access_rules(controller, &node, options).await?);
-        let list_call = ListDependencies { uri: options.source_uri.clone() };
+        let list_call =
+            ListDependencies { uri: options.source_uri.clone(), includes_collations: !options.accept_collation_change };
         check_dependencies(controller, &database, controller.call_node(&node, &list_call, CALL_TIMEOUT).await?).await?;
         let transaction = placement::require_undrained(controller, transaction, &node).await?;
         let pending = PendingDatabase::create(controller, database, &options.database).await?;
@@ -382,7 +383,7 @@ async fn check_cutover(
         }
     }
     // The source can have gained an extension since the start. `FindCutoverLsn` handles a source that is unreachable.
-    let list_call = ListDependencies { uri: import.source_uri.clone() };
+    let list_call = ListDependencies { uri: import.source_uri.clone(), includes_collations: false };
     if let Ok(dependencies) = controller.call_node(&import.node, &list_call, CALL_TIMEOUT).await {
         check_dependencies(controller, &database, dependencies).await?;
     }

@@ -12,9 +12,34 @@ use crate::connection::{ConnectionKind, SourceConnection, build_protocol_error, 
 const DATABASES_QUERY: &str = "SELECT oid, datname, datallowconn, datcollate, datctype FROM pg_database \
     WHERE (datallowconn OR oid <> 4) AND datconnlimit <> -2";
 
-/// Lists each dependency once, with no collation version, and with the default `dynamic_library_path`.
-/// `library_query` lists the libraries of one database.
-pub async fn list_dependencies(uri: &Secret, library_query: &str) -> Result<Vec<Requirement>> {
+/// Returns the collations that `query` lists as JSON, each of which needs the version that the source has.
+async fn list_collations(connection: &mut SourceConnection, database: &str, query: &str) -> Result<Vec<Requirement>> {
+    let query = format!(
+        "SELECT is_icu, locale, server_version, array_to_string(indexes[:20], ', ') FROM json_to_recordset(({query}))
+        AS collations (is_icu bool, locale text, server_version text, indexes text[]) WHERE server_version IS NOT NULL"
+    );
+    let build_requirement = |row: &Vec<String>| {
+        let [is_icu, locale, version, indexes] = row.first_chunk()?.clone();
+        let dependency =
+            if is_icu == "t" { Dependency::IcuLocale(locale) } else { Dependency::from_libc_locale(&locale)? };
+        let indexes = Vec::from_iter((!indexes.is_empty()).then_some(indexes));
+        Some(Requirement {
+            catalog_version: Some(version.clone()),
+            indexes,
+            ..Requirement::new(dependency, database, Some(version))
+        })
+    };
+    Ok(connection.run_command(&query).await?.iter().filter_map(build_requirement).collect())
+}
+
+/// Lists each library and each database's locale once, with the default `dynamic_library_path`. `library_query` and
+/// `collation_query` run in each database, the second only in those that allow connections.
+pub async fn list_dependencies(
+    uri: &Secret,
+    library_query: &str,
+    collation_query: Option<&str>,
+) -> Result<Vec<Requirement>> {
+    let mut collations = Vec::new();
     let list_databases = || async { SourceConnection::connect(uri).await?.run_command(DATABASES_QUERY).await };
     let mut pending_rows = list_databases().await?;
     let mut inspected_oids = BTreeSet::new();
@@ -32,6 +57,9 @@ pub async fn list_dependencies(uri: &Secret, library_query: &str) -> Result<Vec<
                 return closed_databases::list_libraries(uri, oid).await;
             }
             let mut connection = SourceConnection::connect_with(config.dbname(database), ConnectionKind::Sql).await?;
+            if let Some(query) = collation_query {
+                collations.extend(list_collations(&mut connection, database, query).await?);
+            }
             Ok(connection.run_command(library_query).await?.concat())
         };
         let libraries = match list_libraries.await {
@@ -53,5 +81,6 @@ pub async fn list_dependencies(uri: &Secret, library_query: &str) -> Result<Vec<
     Ok(databases
         .into_iter()
         .map(|(dependency, database)| Requirement::new(dependency, database, Some(String::new())))
+        .chain(collations)
         .collect())
 }

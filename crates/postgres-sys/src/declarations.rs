@@ -509,6 +509,7 @@ declare_postgres_interface! {
         LOCKTAG { locktag_field1: u32, locktag_field2: u32, locktag_type: u8, locktag_lockmethodid: u8 }
         LWLock {}
         LWLockPadded {}
+        Latch {}
         List { length: c_int, elements: *mut ListCell }
         ListCell {}
         LockStmt { mode: c_int }
@@ -676,6 +677,7 @@ declare_postgres_interface! {
         MyBgworkerEntry: *mut BackgroundWorker;
         MyDatabaseId: Oid;
         MyDatabaseTableSpace: Oid;
+        MyLatch: *mut Latch;
         MyProc: *mut PGPROC;
         MyProcPid: c_int;
         MyProcPort: *mut Port;
@@ -895,6 +897,7 @@ declare_postgres_interface! {
         fn SearchSysCache(cache: c_int, key1: Datum, key2: Datum, key3: Datum, key4: Datum) -> *mut HeapTupleData;
         fn SearchSysCache1(cache: c_int, key: Datum) -> *mut HeapTupleData;
         fn SearchSysCacheList(cache: c_int, key_count: c_int, key1: Datum, key2: Datum, key3: Datum) -> *mut CatCList;
+        fn SetLatch(latch: *mut Latch);
         fn SetConfigOption(name: *const c_char, value: *const c_char, context: GucContext, source: GucSource);
         fn SetParallelStartTimestamps(transaction_time: TimestampTz, statement_time: TimestampTz);
         fn SetUserIdAndSecContext(role: Oid, flags: c_int);

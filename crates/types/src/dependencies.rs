@@ -185,7 +185,9 @@ pub fn check_host(
     let remedy = match worst_mismatch {
         _ if descriptions.is_empty() => return Ok(()),
         Mismatch::Missing => "install each on every compute host, or remove its use",
-        _ => "to change the version, run `branchline swap` with --accept-collation-change, and then REINDEX",
+        _ => {
+            "to change the version, run `branchline swap` or the import with --accept-collation-change, and then REINDEX"
+        }
     };
     Err(Error::refused(format!("{host_name} {}; {remedy}", descriptions.join(", "))))
 }

@@ -32,6 +32,9 @@ pub enum ImportCommand {
         /// Connections that read the source's files in parallel [default: 4]
         #[arg(long, value_name = "N")]
         jobs: Option<u32>,
+        /// Allow another ICU or libc collation version than the source's; the affected indexes can give wrong results until you REINDEX them
+        #[arg(long)]
+        accept_collation_change: bool,
         /// Cut over as soon as the copy is complete
         #[arg(long)]
         cutover: bool,
@@ -61,13 +64,14 @@ impl ImportCommand {
         let client = session.location.create_api_client()?;
         let output = session.output;
         match self {
-            Self::Import { database, from, access_rules, jobs, cutover } => {
+            Self::Import { database, from, access_rules, jobs, accept_collation_change, cutover } => {
                 let access_rules = access_rules.as_deref().map(read_rules_file).transpose()?;
                 let request = StartImport {
                     database: database.build_request(),
                     source_uri: add_password(from),
                     access_rules,
                     job_count: jobs,
+                    accept_collation_change,
                 };
                 let name = &request.database.name;
                 let start = client.send_body(Method::POST, &["imports"], &request);

@@ -41,6 +41,7 @@ const SESSION_LIFETIME: Duration = Duration::from_secs(2);
 const LOGIN_TIMEOUT: Duration = Duration::from_secs(5);
 /// A login waits for locks on the catalogs before any of its options apply.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(60);
+const LOGIN_HEDGE_DELAY: Duration = Duration::from_millis(500);
 const BARRIER_HEDGE_DELAY: Duration = Duration::from_millis(500);
 /// Users can drop or rename any database, so each is tried in turn.
 const DATABASE_NAMES: [&str; 3] = ["postgres", "template1", "template0"];
@@ -242,7 +243,15 @@ impl AdminSessions {
         if let Some(session) = shared_session.upgrade().filter(|session| !session.is_closed()) {
             return Ok(session);
         }
-        let session = Arc::new(self.open_session().await?);
+        // Every client's login needs this session, and a statement such as CREATE DATABASE can lock one database for long.
+        let hedge = async {
+            sleep(LOGIN_HEDGE_DELAY).await;
+            self.connect_to_database(DATABASE_NAMES[1].as_bytes(), SESSION_OPTIONS).await.ok().flatten()
+        };
+        let session = Arc::new(tokio::select! {
+            session = self.open_session() => session?,
+            Some(session) = hedge => session,
+        });
         *shared_session = Arc::downgrade(&session);
         let retained = session.clone();
         tokio::spawn(async move {

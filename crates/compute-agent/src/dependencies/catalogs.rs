@@ -25,6 +25,7 @@ const PROVIDED_COLLATIONS_QUERY: &str =
     'is_icu', collprovider = 'i', 'locale', coalesce(colllocale, collcollate), 'indexes', '[]'::json,
     'server_version', pg_collation_actual_version(oid))
     FROM pg_collation WHERE collprovider = 'c' OR collname IN ('und-x-icu', 'sv-x-icu')))";
+pub const COLLATIONS_QUERY: &str = include_str!("collations.sql");
 const LOCK_POLL_INTERVAL: Duration = Duration::from_millis(100);
 const MAX_LISTED_INDEX_COUNT: usize = 20;
 /// OID 4 is the `template0` of `initdb`. The limit -2 marks a database whose `DROP` has begun.
@@ -91,7 +92,7 @@ pub async fn list_requirements(admin: &AdminSessions, may_have_prepared_ddl: boo
             let Some(session) = admin.open_unfenced_session_in(&database).await? else { return Ok(Vec::new()) };
             Ok([
                 list_libraries(&session, &database).await?,
-                list_collations(&session, &database.to_string(), include_str!("collations.sql")).await?,
+                list_collations(&session, &database.to_string(), COLLATIONS_QUERY).await?,
             ]
             .concat())
         };

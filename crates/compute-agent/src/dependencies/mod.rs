@@ -12,6 +12,6 @@ mod host;
 mod tracker;
 
 pub use self::admission::{check_host_collations, check_server_collations};
-pub use self::catalogs::build_library_query;
+pub use self::catalogs::{COLLATIONS_QUERY, build_library_query};
 pub use self::host::{DependencyProber, publish_host_versions};
 pub use self::tracker::{RequirementTracker, publish_requirements};

@@ -12,16 +12,17 @@ use branchline_rpc::RpcRouter;
 use branchline_rpc::calls::import::*;
 
 use crate::agent::Agent;
-use crate::dependencies::build_library_query;
+use crate::dependencies::{COLLATIONS_QUERY, build_library_query};
 
 pub fn build_routes(agent: &Arc<Agent>) -> Router {
     RpcRouter::new(agent.clone())
         .isolate_panics()
         .add_handler(|_, InspectSource { uri }| async move { inspect_source(&uri).await })
         .add_handler(|_, ReadAccessRules { uri }| async move { read_access_rules(&uri).await })
-        .add_handler(
-            |_, ListDependencies { uri }| async move { list_dependencies(&uri, &build_library_query(0)).await },
-        )
+        .add_handler(|_, ListDependencies { uri, includes_collations }| async move {
+            let collation_query = includes_collations.then_some(COLLATIONS_QUERY);
+            list_dependencies(&uri, &build_library_query(0), collation_query).await
+        })
         .add_handler(|agent, FindCutoverLsn { name, is_forced }| async move {
             find_cutover_lsn(&agent.cluster, &name, is_forced).await
         })

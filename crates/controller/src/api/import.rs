@@ -22,6 +22,9 @@ pub struct StartImport {
     pub access_rules: Option<String>,
     /// The limit on the connections that read the source's files, from 1 to 64. The default is 4.
     pub job_count: Option<u32>,
+    /// As in `SwapCompute`, for hosts whose collation versions differ from the source's.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub accept_collation_change: bool,
 }
 
 /// `POST /v1/imports/{name}/cutover` returns the [`Database`](super::Database) once it accepts connections. It has

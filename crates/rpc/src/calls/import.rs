@@ -32,6 +32,9 @@ define_call!(ReadAccessRules => String);
 #[derive(Debug, Serialize, Deserialize)]
 pub struct ListDependencies {
     pub uri: Secret,
+    /// Also lists the collations in use, with the source's versions.
+    #[serde(default)]
+    pub includes_collations: bool,
 }
 define_call!(ListDependencies => Vec<Requirement>);
 

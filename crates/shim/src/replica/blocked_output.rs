@@ -13,8 +13,9 @@ use crate::backend::is_blocking_replay;
 use crate::postgres::{read_global, sys};
 use crate::server::find_server;
 
-/// A client that is reading gets the conflict's error in this time. Replay repeats its signal, and each repeats the send.
+/// A client that is reading gets the conflict's error in this time.
 const BLOCKED_SEND_TIMEOUT: Duration = Duration::from_millis(250);
+const RETRY_DELAY: Duration = Duration::from_millis(5);
 
 thread_local!(static CONFLICT_START_TIME: Cell<Option<Instant>> = const { Cell::new(None) });
 
@@ -28,5 +29,15 @@ pub fn check_send_result(result: rustix::io::Result<usize>) -> rustix::io::Resul
         && (is_blocking_replay() || has_awaited_pin());
     let start_time = is_in_conflict.then(|| CONFLICT_START_TIME.get().unwrap_or_else(Instant::now));
     CONFLICT_START_TIME.set(start_time);
-    if start_time.is_some_and(|time| time.elapsed() >= BLOCKED_SEND_TIMEOUT) { Err(Errno::CONNRESET) } else { result }
+    match start_time {
+        Some(time) if time.elapsed() >= BLOCKED_SEND_TIMEOUT => return Err(Errno::CONNRESET),
+        // Replay signals only once for a pin, so nothing else would make PostgreSQL repeat the send.
+        Some(_) => {
+            std::thread::sleep(RETRY_DELAY);
+            // SAFETY: every backend has a latch.
+            unsafe { sys::SetLatch(read_global!(MyLatch)) };
+        }
+        None => {}
+    }
+    result
 }
