@@ -8,7 +8,7 @@ use branchline_cluster_client::blocking::run_blocking;
 use branchline_log::{RecordBatch, Subscription};
 use branchline_page_protocol::{MAX_BATCH_PAGES, ReadRequest};
 use branchline_page_server::{PartialStore, PartialWriter, Seeding};
-use branchline_types::{BranchId, Error, Key, Result, ShardFilter};
+use branchline_types::{BranchId, Error, ErrorKind, Key, Result, ShardFilter};
 use futures::FutureExt;
 use tokio::sync::{SetOnce, mpsc, watch};
 use tokio::time::{Instant, interval, sleep, sleep_until, timeout};
@@ -158,11 +158,19 @@ impl Follower<'_> {
                 has_low_priority: true,
             };
             let remote = self.remote.clone();
-            let Ok(Ok((images, _))) =
-                timeout(SEED_READ_TIMEOUT, run_blocking(move || remote.read_pages(&request))).await
-            else {
-                delay = RETRY_DELAY;
-                break;
+            let key_count = request.keys.len();
+            let images = match timeout(SEED_READ_TIMEOUT, run_blocking(move || remote.read_pages(&request))).await {
+                Ok(Ok((images, _))) => images,
+                // A page without a local image is read from its page server, and the next hot set requests it again.
+                Ok(Err(error)) if error.kind == ErrorKind::Corruption => {
+                    tracing::warn!(%error, key_count, "skipping a batch of hot pages");
+                    self.missing_keys.truncate(self.missing_keys.len() - key_count);
+                    Vec::new()
+                }
+                _ => {
+                    delay = RETRY_DELAY;
+                    break;
+                }
             };
             for image in images {
                 let key = self.missing_keys.pop().expect("the request had one key for each image");

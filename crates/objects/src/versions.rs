@@ -101,7 +101,11 @@ impl ObjectStore for VersionedStore {
                 let source = format!("no version has index {version_index}").into();
                 return Err(object_store::Error::NotFound { path: location.to_string(), source });
             };
-            options.version = Some(version_id);
+            options.version = Some(version_id.clone());
+            let mut response = self.store.get_opts(location, options).await?;
+            // Some servers omit the header for the version `null`, which an object from before versioning has.
+            response.meta.version = Some(version_id);
+            return Ok(response);
         }
         self.store.get_opts(location, options).await
     }

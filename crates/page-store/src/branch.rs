@@ -40,6 +40,11 @@ impl Branch {
         self.state.view.load().get_last_lsn()
     }
 
+    /// Returns the fork point, or zero for a root.
+    pub fn get_start_lsn(&self) -> Lsn {
+        self.state.start_lsn
+    }
+
     /// Returns the LSN from which ingest would continue after a crash.
     pub fn get_durable_lsn(&self) -> Lsn {
         self.state.ledger.lock().get_pointer().map_or(self.state.start_lsn, |pointer| pointer.durable_lsn)

@@ -10,7 +10,7 @@ use branchline_log::MAX_CLOCK_SKEW;
 use branchline_metadata::records::*;
 use branchline_metadata::{Versioned, pins, wal_pins};
 use branchline_types::{DatabaseId, ErrorKind, Lsn, Result, Timestamp};
-use futures::{FutureExt, StreamExt, TryStreamExt};
+use futures::{FutureExt, StreamExt};
 
 use super::StepRunner;
 use crate::controller::Controller;
@@ -109,7 +109,10 @@ pub(super) async fn advance_horizons(
         }
         .map(ignore_purged)
     };
-    futures::stream::iter(logs).map(Ok).try_for_each_concurrent(MAX_CONCURRENT_STEPS, advance_horizon).await
+    // One branch's damaged archive must not hold back the horizons of the others.
+    let steps = Vec::from_iter(logs.into_iter().map(advance_horizon));
+    let results: Vec<_> = futures::stream::iter(steps).buffer_unordered(MAX_CONCURRENT_STEPS).collect().await;
+    results.into_iter().collect()
 }
 
 /// WAL stays while a restore target, a reader, or a shard that must ingest it again can need it.

@@ -30,6 +30,8 @@ pub const BLOCK_BYTES: u64 = 512 << 10;
 /// Tests use a small fanout to reach several levels.
 const INDEX_FANOUT: usize = if cfg!(test) { 4 } else { 128 };
 const FORMAT_VERSION: u8 = 1;
+/// The level of an entry that refers to an earlier root, which was damaged when the archive grew.
+const EARLIER_ROOT_LEVEL: u8 = u8::MAX;
 
 /// Describes a block, or all the blocks below a node.
 #[derive(Clone, Debug, Serialize, Deserialize)]

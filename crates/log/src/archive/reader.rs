@@ -16,7 +16,7 @@ use object_store::{ObjectStore, ObjectStoreExt};
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 
-use super::{FORMAT_VERSION, IndexEntry, Root};
+use super::{EARLIER_ROOT_LEVEL, FORMAT_VERSION, IndexEntry, Root};
 use crate::batch::WalBatch;
 use crate::run_blocking;
 use crate::scan::{CommitLocation, Target, WalScanner, find_commits};
@@ -66,8 +66,26 @@ pub struct Archive {
     pub cache: Arc<FrameCache>,
 }
 
-pub(super) fn decode_frame<T: DeserializeOwned>(contents: &[u8]) -> Result<T> {
+fn decode_frame<T: DeserializeOwned>(contents: &[u8]) -> Result<T> {
     postcard::from_bytes(contents).map_err(|error| Error::corruption(format!("malformed archive index: {error}")))
+}
+
+fn decode_root(contents: &[u8]) -> Result<Root> {
+    match contents.split_first() {
+        Some((&FORMAT_VERSION, root)) => decode_frame(root),
+        header => {
+            let version = header.map(|(version, _)| version);
+            Err(Error::corruption(format!("archive format version {version:?} is not {FORMAT_VERSION}")))
+        }
+    }
+}
+
+/// `contents` is the frame of an entry with `level`, which is not a block.
+pub(super) fn decode_children(level: u8, contents: &[u8]) -> Result<Vec<IndexEntry>> {
+    match level {
+        EARLIER_ROOT_LEVEL => Ok(decode_root(contents)?.entries),
+        _ => decode_frame(contents),
+    }
 }
 
 fn check_retained(record: &ArchiveRecord, extent: &ArchiveExtent) -> Result<()> {
@@ -170,13 +188,7 @@ impl Archive {
     }
 
     pub async fn load_root(&self, record: &ArchiveRecord) -> Result<Root> {
-        match self.load_frame(&record.root).await?.split_first() {
-            Some((&FORMAT_VERSION, root)) => decode_frame(root),
-            header => {
-                let version = header.map(|(version, _)| version);
-                Err(Error::corruption(format!("archive format version {version:?} is not {FORMAT_VERSION}")))
-            }
-        }
+        decode_root(&self.load_frame(&record.root).await?)
     }
 
     /// Returns the first block that ends past `target`, followed by its later siblings. The archive must end past it.
@@ -190,7 +202,7 @@ impl Archive {
             if first.level == 0 {
                 return Ok(entries);
             }
-            entries = decode_frame(&self.load_frame(&first.extent).await?)?;
+            entries = decode_children(first.level, &self.load_frame(&first.extent).await?)?;
         }
     }
 
@@ -273,7 +285,7 @@ impl Archive {
                     0 => {
                         locations.extend(find_commits(&mut WalScanner::new(entry.start, segment_size), &contents, xid)?)
                     }
-                    _ => entries.extend(decode_frame::<Vec<IndexEntry>>(&contents)?),
+                    level => entries.extend(decode_children(level, &contents)?),
                 }
             }
         }

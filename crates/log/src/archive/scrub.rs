@@ -3,15 +3,15 @@
 use std::sync::Arc;
 
 use branchline_metadata::Metadata;
-use branchline_metadata::records::{ArchiveExtent, ArchiveRecord};
+use branchline_metadata::records::{ArchiveExtent, ArchiveRecord, LogCursor};
 use branchline_objects::read_object_version;
 use branchline_rpc::calls::scrub::{DamageReport, ScrubReport};
 use branchline_types::{BranchId, Error, ErrorKind, LogPosition, Lsn, Result};
 use futures::future::try_join_all;
 use object_store::{ObjectStore, ObjectStoreExt};
 
-use super::reader::decode_frame;
-use super::{Archive, IndexEntry};
+use super::reader::decode_children;
+use super::{Archive, EARLIER_ROOT_LEVEL, IndexEntry, Root};
 
 const MAX_OBJECTS_PER_STEP: usize = 16;
 
@@ -28,20 +28,20 @@ pub async fn scrub_archive(
     let Some(record) = record.filter(|record| from < record.end.get_lsn()) else { return Ok(report) };
     let archive = Archive { branch, metadata: metadata.clone(), objects: objects.clone(), cache: Arc::default() };
     let from = from.max(record.deleted_below);
-    let mut node = (record.root.clone(), LogPosition { lsn: from, ..LogPosition::default() }, record.end.position);
+    let start = LogPosition { lsn: from, ..LogPosition::default() };
+    let mut node = (EARLIER_ROOT_LEVEL, record.root.clone(), start, record.end.position);
     let blocks = loop {
-        let (extent, start, end) = node;
+        let (level, extent, start, end) = node;
         report.damages.extend(archive.scrub_extent(&extent, start, end, should_repair).await?);
         if report.damages.iter().any(|damage| !damage.is_repaired) {
             return Ok(ScrubReport { cursor: Some(end.lsn), ..report });
         }
-        let mut entries: Vec<IndexEntry> = match extent == record.root {
-            true => archive.load_root(&record).await?.entries,
-            false => decode_frame(&archive.load_frame(&extent).await?)?,
-        };
+        let mut entries = decode_children(level, &archive.load_frame(&extent).await?)?;
         entries.retain(|entry| entry.end.lsn > from);
         match entries.first() {
-            Some(entry) if entry.level > 0 => node = (entry.extent.clone(), entry.start.position, entry.end),
+            Some(entry) if entry.level > 0 => {
+                node = (entry.level, entry.extent.clone(), entry.start.position, entry.end)
+            }
             _ => break entries,
         }
     };
@@ -61,6 +61,29 @@ pub async fn scrub_archive(
 }
 
 impl Archive {
+    /// Returns the root to which the next object adds its blocks. If the stored one is damaged, the result refers to it,
+    /// so only reads of the earlier WAL fail, and only until the object is restored.
+    pub async fn load_root_for_append(&self, record: &ArchiveRecord, log_start: LogPosition) -> Result<Root> {
+        let error = match self.load_root(record).await {
+            Ok(root) => return Ok(root),
+            Err(error) => error,
+        };
+        match self.verify_extent(&record.root).await {
+            Err(error) if error.kind == ErrorKind::Corruption => {
+                tracing::error!(branch = %self.branch, %error, "the index of the archived WAL is damaged");
+                let entry = IndexEntry {
+                    level: EARLIER_ROOT_LEVEL,
+                    start: LogCursor { position: log_start, ..LogCursor::default() },
+                    end: record.end.position,
+                    xids: Some(0..=u64::MAX),
+                    extent: record.root.clone(),
+                };
+                Ok(Root { entries: vec![entry], reference_xid: None })
+            }
+            _ => Err(error),
+        }
+    }
+
     async fn verify_extent(&self, extent: &ArchiveExtent) -> Result<()> {
         let Err(error) = self.read_frames(extent).await else { return Ok(()) };
         // A range beyond the object's end fails like a request that is worth a retry.

@@ -148,7 +148,9 @@ pub async fn archive_wal(
     }
     let epoch = log.find_epoch(range.start).expect("the range is in an epoch");
     let (mut end, mut root) = match &previous {
-        Some(previous) => (epoch.start.select_later(previous.end), archive.load_root(previous).await?),
+        Some(previous) => {
+            (epoch.start.select_later(previous.end), archive.load_root_for_append(previous, log.start).await?)
+        }
         None => (epoch.start, Root::default()),
     };
     let segment_size = SegmentSize::new(log.wal_segment_bytes)?;

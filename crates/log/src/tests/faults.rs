@@ -9,11 +9,13 @@ use branchline_metadata::Transaction;
 use branchline_metadata::records::{ArchiveRecord, ClusterRecord, LogRecord, NodeRecord};
 use branchline_types::{ErrorKind, Result, ShardFilter, Timestamp};
 use branchline_wire::{Credential, Scope};
+use object_store::ObjectStoreExt;
 
 use super::cluster::{Cluster, build_eager_config, format_server_name, limit_time, wait_until};
 use super::etcd::Outage;
 use super::workload::START;
 use crate::Config;
+use crate::archive::{format_archive_path, scrub_archive, verify_archive};
 use crate::clock::BootTime;
 use crate::protocol::QUORUM_SIZE;
 use crate::protocol::messages::{Append, LeaseRequest, ReplicaAddress};
@@ -396,4 +398,34 @@ async fn a_missing_archive_object_is_corruption_unless_cleanup_deleted_it() {
     let purge = Transaction::new().delete_record::<LogRecord>(&branch).delete_record::<ArchiveRecord>(&branch);
     metadata.commit_transaction(purge).await.unwrap();
     assert_eq!(archive.load_root(&record).await.unwrap_err().kind, ErrorKind::NotFound);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn archiving_continues_after_a_lost_root_and_its_return_restores_the_earlier_wal() {
+    let cluster = Cluster::start(3).await;
+    let branch = cluster.create_branch().await;
+    let archive_transactions = async || {
+        let mut writer = cluster.open_writer(branch).await;
+        let end = writer.commit_transactions(3, 100).await;
+        writer.writer.close().await.unwrap();
+        wait_until(async || cluster.client.get_archived_cursor(branch).get_lsn() == end.lsn).await;
+        cluster.context.metadata.get_required::<ArchiveRecord>(&branch).await.unwrap().value
+    };
+    let first = archive_transactions().await;
+    let archive = cluster.client.open_archive(branch);
+    let path = format_archive_path(branch, &first.root);
+    let contents = archive.objects.get(&path).await.unwrap().bytes().await.unwrap();
+    archive.delete_object(&first.root).await.unwrap();
+
+    archive_transactions().await;
+    let last = archive_transactions().await;
+    let verify_from = |lsn| verify_archive(&archive.metadata, &archive.objects, branch, lsn);
+    verify_from(first.end.get_lsn()).await.unwrap();
+    assert_eq!(verify_from(START.lsn).await.unwrap_err().kind, ErrorKind::Corruption);
+    let report = scrub_archive(&archive.metadata, &archive.objects, branch, START.lsn, false).await.unwrap();
+    assert_eq!((report.damages.len(), report.cursor), (1, Some(first.end.get_lsn())));
+
+    archive.put_object(&first.root, contents).await.unwrap();
+    verify_from(START.lsn).await.unwrap();
+    assert_eq!(archive.read_wal(&last, START.lsn).await.unwrap()[0].start_lsn, START.lsn);
 }

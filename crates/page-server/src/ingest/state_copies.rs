@@ -1,4 +1,4 @@
-//! Stores the values that ingest loads at its start again, unchanged, at intervals of the log.
+//! Stores the values that ingest loads at its start again, unchanged, after a fork and at intervals of the log.
 //!
 //! Some never change, and the read of an absent one visits every run. With recent copies, a damaged old layer stops
 //! neither a restarted ingest nor the rebuild of a later run.
@@ -23,7 +23,9 @@ impl StateCopies {
 
     /// `batch` holds the changes from the branch's last LSN to `end_lsn`. It never waits for the object store.
     pub fn add_copies_if_due(&mut self, branch: &Branch, filter: &ShardFilter, batch: &mut WriteBatch, end_lsn: Lsn) {
-        if end_lsn < self.due_lsn || end_lsn <= branch.get_last_lsn() {
+        // Only the last version in a run has a second copy, and a fork can be anywhere in its parent's run.
+        let is_at_fork = branch.get_last_lsn() == branch.get_start_lsn() && branch.get_start_lsn() != Lsn::ZERO;
+        if (end_lsn < self.due_lsn && !is_at_fork) || end_lsn <= branch.get_last_lsn() {
             return;
         }
         let keys = DOCUMENT_KEYS.into_iter().chain(HistoryRecorder::iterate_state_keys());

@@ -38,6 +38,24 @@ impl Damage {
     pub fn get_end_lsn(&self) -> Lsn {
         self.run.descriptor.end_lsn
     }
+
+    /// Adds `self` to `damages`, united with those of its run that share a key with it. A repair removes its keys from
+    /// the run, so a second one with any of those keys would fail.
+    pub(super) fn unite_into(mut self, damages: &mut Vec<Self>) {
+        let own_ranges = self.key_ranges.clone();
+        let is_overlapping = |other: &mut Self| {
+            Arc::ptr_eq(&other.run, &self.run)
+                && other.key_ranges.iter().any(|range| own_ranges.iter().any(|own| own.overlaps_range(*range)))
+        };
+        for other in Vec::from_iter(damages.extract_if(.., is_overlapping)) {
+            self.objects.extend(other.objects);
+            self.key_ranges.extend(other.key_ranges);
+        }
+        self.objects.sort_unstable();
+        self.objects.dedup();
+        self.key_ranges = KeyRange::unite_ranges(self.key_ranges);
+        damages.push(self);
+    }
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -76,7 +94,8 @@ impl BranchState {
         scope: Scope,
     ) -> Result<Option<Damage>> {
         let has_suspect = self.is_suspect(run.descriptor.directory)
-            || run.list_cached_layers(keys).iter().any(|(layer, _)| self.is_suspect(layer.name));
+            || run.list_cached_layers(keys).iter().any(|(layer, _)| self.is_suspect(layer.name))
+            || run.spooled_objects.lock().iter().any(|object| self.is_suspect(object.name));
         if scope == Scope::SuspectObjects && !has_suspect {
             return Ok(None);
         }
@@ -182,6 +201,10 @@ fn verify_run(job: &Job, run: &Run, keys: KeyRange, scope: Scope) -> Result<BTre
             }
             Ok(())
         })?;
+    }
+    // A stored index copy is restored from its originals, but the run's upload needs a spooled one.
+    for copy in run.iterate_index_copies().filter(|_| !run.is_uploaded()) {
+        verify_object(copy.name, &|| Ok(()))?;
     }
     Ok(errors)
 }

@@ -24,7 +24,7 @@ pub struct ScrubStep {
     /// The first ID that the step has left for the next one.
     pub next_id: Option<u128>,
     pub byte_count: u64,
-    /// A damaged directory is listed for each of its layers.
+    /// Oldest first, because a rebuild reads the earlier runs. Those of one run have disjoint keys.
     pub damages: Vec<Damage>,
 }
 
@@ -52,9 +52,12 @@ impl Branch {
             }
             for (run, keys, byte_count) in uses {
                 step.byte_count += u64::from(byte_count);
-                step.damages.extend(branch.find_run_damage(&run, keys, Scope::AllObjects).await?);
+                if let Some(damage) = branch.find_run_damage(&run, keys, Scope::AllObjects).await? {
+                    damage.unite_into(&mut step.damages);
+                }
             }
         }
+        step.damages.sort_by_key(Damage::get_start_lsn);
         Ok(step)
     }
 

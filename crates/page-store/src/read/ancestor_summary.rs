@@ -45,7 +45,7 @@ pub(crate) struct SummarySlot {
 impl AncestorSummary {
     /// Returns the ancestors that can affect `key`, nearest first, each with its fork LSN.
     pub(super) fn select_ancestors(&self, key: &Key) -> impl Iterator<Item = &(Arc<BranchState>, Lsn)> {
-        let deleting_ancestors = self.deletions.get_deletion_lsns(key).iter().map(|index| index.0 as u32);
+        let deleting_ancestors = self.deletions.list_deletion_lsns(key).into_iter().map(|index| index.0 as u32);
         let changing_ancestors = self.changed_keys.get(key).into_iter().flatten();
         let mut indexes: Vec<_> =
             changing_ancestors.chain(&self.large_ancestors).copied().chain(deleting_ancestors).collect();

@@ -38,8 +38,8 @@ pub(super) struct HistoryTrace<'a> {
     retention: &'a Retention,
     deletions: &'a DeletionSet,
     initial_chain: ChainSummary,
-    /// The key's range deletions after its last change.
-    deletion_lsns: &'a [Lsn],
+    /// The key's range deletions after its last change, latest first.
+    deletion_lsns: Vec<Lsn>,
     chain: ChainSummary,
     /// The first checked LSN that sees `chain`. `Lsn::MAX` stands for the end of the run.
     checked_lsn: Lsn,
@@ -56,7 +56,7 @@ impl<'a> HistoryTrace<'a> {
     }
 
     pub fn start_key(&mut self, key: &Key) {
-        self.deletion_lsns = self.deletions.get_deletion_lsns(key);
+        self.deletion_lsns = self.deletions.list_deletion_lsns(key);
         (self.chain, self.checked_lsn) = (self.initial_chain, Lsn::ZERO);
         self.chains.clear();
     }
@@ -69,8 +69,7 @@ impl<'a> HistoryTrace<'a> {
 
     #[inline]
     fn apply_deletions(&mut self, max_lsn: Lsn) {
-        while let Some((&lsn, later_lsns)) = self.deletion_lsns.split_first().filter(|(lsn, _)| **lsn <= max_lsn) {
-            self.deletion_lsns = later_lsns;
+        while let Some(lsn) = self.deletion_lsns.pop_if(|lsn| *lsn <= max_lsn) {
             self.extend_chain(lsn, ChangeKind::Deletion);
         }
     }

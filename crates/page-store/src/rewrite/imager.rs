@@ -33,8 +33,8 @@ pub(super) struct Imager<'a> {
     /// Values at the start of the run, for keys of the current window. `None` marks a failed read.
     earlier_values: HashMap<Key, Option<Vec<u8>>>,
     key: Option<Key>,
-    /// The key's range deletions after its last change.
-    deletion_lsns: &'a [Lsn],
+    /// The key's range deletions after its last change, latest first.
+    deletion_lsns: Vec<Lsn>,
     origin: Origin,
     value: Vec<u8>,
     unapplied_changes: HistoryBuffer,
@@ -62,7 +62,7 @@ impl<'a> Imager<'a> {
             is_cache_only: false,
             earlier_values: HashMap::default(),
             key: None,
-            deletion_lsns: &[],
+            deletion_lsns: Vec::new(),
             origin: Origin::EarlierRuns,
             value: Vec::new(),
             unapplied_changes: HistoryBuffer::default(),
@@ -141,7 +141,7 @@ impl<'a> Imager<'a> {
         self.finish_key();
         self.key = Some(key);
         self.output_trace.start_key(&key);
-        self.deletion_lsns = self.deletions.get_deletion_lsns(&key);
+        self.deletion_lsns = self.deletions.list_deletion_lsns(&key);
         self.reset_chain(self.threshold);
         (self.origin, self.cost) = (Origin::EarlierRuns, carried_cost);
     }
@@ -160,8 +160,8 @@ impl<'a> Imager<'a> {
 
     pub fn push_change(&mut self, change: Change<'_>) -> Result<()> {
         let key = self.key.expect("start_key precedes push_change");
-        if self.deletion_lsns.first().is_some_and(|&lsn| lsn <= change.lsn) {
-            self.deletion_lsns = &self.deletion_lsns[self.deletion_lsns.partition_point(|&lsn| lsn <= change.lsn)..];
+        if self.deletion_lsns.last().is_some_and(|&lsn| lsn <= change.lsn) {
+            self.deletion_lsns.truncate(self.deletion_lsns.partition_point(|&lsn| lsn > change.lsn));
             self.reset_chain(self.threshold);
         }
         if change.is_base() {
