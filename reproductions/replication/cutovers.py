@@ -110,6 +110,8 @@ def check_import_omits_alter_system_of_branchline_source(context):
     uri = cluster.get_uri("shop", "writes")
     results = try_query(uri, "SHOW work_mem"), try_query(uri, INSERT_100_ORDERS)
     assert_equal("work_mem, and the result of an insert", results, ([("7MB",)], "INSERT 0 100"))
+    cluster.require_command("swap", "shop")
+    assert_equal("work_mem after a swap", try_query(uri, "SHOW work_mem"), [("7MB",)])
 
 
 @define_case(timeout_seconds=150)

@@ -619,7 +619,7 @@ def check_cutover_notices_source_that_recovered_from_crash(context):
     start_import(cluster, source.uri)
     source.stop_server("immediate")
     source.start_server()
-    has_caught_up = "SELECT flush_lsn = pg_current_wal_flush_lsn() FROM pg_stat_replication"
+    has_caught_up = "SELECT write_lsn = pg_current_wal_flush_lsn() FROM pg_stat_replication"
     require_condition(wait_until(lambda: run_query(source.uri, has_caught_up) == [(True,)], 60), "no reconnection")
     port = source.port + context.should_inject_fault
     source.stop_server("immediate")

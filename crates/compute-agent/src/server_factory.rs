@@ -28,6 +28,7 @@ use crate::directory::{DirectoryAllocator, ServerDirectory};
 use crate::hot_set::{Warmer, WarmingLimits, WarmingService};
 use crate::huge_pages::HugePages;
 use crate::ignored_settings::{IgnoredSettings, list_user_assignments};
+use crate::import::settings::replace_source_settings;
 use crate::installation::Installations;
 use crate::isolation::PortAllocator;
 use crate::metrics::Metrics;
@@ -128,6 +129,7 @@ impl ServerFactory {
             None => self.installations.default.clone(),
         };
         let metadata = &records.metadata;
+        replace_source_settings(metadata, &database, &mut state.cluster.files).await?;
         let mut wal_setup = WalSetup::prepare(branch, &database.settings, &mut state.cluster, read_lsn, is_standby)?;
         let mut cache_bytes = branch_record.cache_bytes;
         match standby_kind {

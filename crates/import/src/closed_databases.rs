@@ -69,11 +69,11 @@ pub async fn list_libraries(uri: &Secret, database_oid: &str) -> Result<Vec<Stri
     Ok(rows.into_iter().filter(is_live).map(|row| row.library).collect())
 }
 
-/// The changes of a database that was closed since the last checkpoint may be only in the source's shared buffers.
+/// The changes of a database that was open since the last checkpoint may be only in the source's shared buffers.
 async fn flush_recent_changes(uri: &Secret, database_oid: &str) -> Result<()> {
     let mut connection = SourceConnection::connect(uri).await?;
     let query = format!(
-        "SELECT age(xmin) <= age(split_part(next_xid, ':', 2)::xid) \
+        "SELECT datallowconn OR age(xmin) <= age(split_part(next_xid, ':', 2)::xid) \
         FROM pg_database, pg_control_checkpoint() WHERE oid = {database_oid}"
     );
     if connection.query_row(&query).await? == ["t"] {

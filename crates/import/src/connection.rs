@@ -202,6 +202,20 @@ impl SourceConnection {
         self.send_message(|output| frontend::CopyData::new(data).map(|message| message.write(output))).await
     }
 
+    pub async fn send_copy_done(&mut self) -> Result<()> {
+        self.send_message(|output| {
+            frontend::copy_done(output);
+            Ok(())
+        })
+        .await
+    }
+
+    /// Discards the rest of the current command's output. A keepalive can follow the end of a WAL stream.
+    pub async fn skip_results(&mut self) -> Result<()> {
+        while !matches!(self.receive_message().await?, Message::ReadyForQuery(_)) {}
+        Ok(())
+    }
+
     async fn send_message(&mut self, encode: impl FnOnce(&mut BytesMut) -> std::io::Result<()>) -> Result<()> {
         let mut output = BytesMut::new();
         encode(&mut output).map_err(Error::invalid_input)?;

@@ -9,7 +9,9 @@ use crate::closed_databases;
 use crate::connection::{ConnectionKind, SourceConnection, build_protocol_error, parse_source_uri};
 
 /// A connection limit of -2 marks a database whose `DROP DATABASE` was interrupted. OID 4 is the `template0` of `initdb`.
-const DATABASES_QUERY: &str = "SELECT oid, datname, datallowconn, datcollate, datctype FROM pg_database \
+/// A login needs a name's stored bytes, which `SQL_ASCII` returns unconverted.
+const DATABASES_QUERY: &str = "SET client_encoding = SQL_ASCII; \
+    SELECT oid, datname, datallowconn, datcollate, datctype FROM pg_database \
     WHERE (datallowconn OR oid <> 4) AND datconnlimit <> -2";
 
 /// Returns the collations that `query` lists as JSON, each of which needs the version that the source has.
@@ -53,7 +55,8 @@ pub async fn list_dependencies(
             continue;
         }
         let list_libraries = async {
-            if allows_connections != "t" {
+            // This client cannot send a name that is not UTF-8.
+            if allows_connections != "t" || database.contains(char::REPLACEMENT_CHARACTER) {
                 return closed_databases::list_libraries(uri, oid).await;
             }
             let mut connection = SourceConnection::connect_with(config.dbname(database), ConnectionKind::Sql).await?;

@@ -11,8 +11,9 @@ use branchline_postgres_format::{Event, Record, ResourceManager, SegmentSize, Wa
 use branchline_types::{ComputeId, Error, LogPosition, Lsn, Result, Timestamp};
 use bytes::{Buf, BufMut, Bytes};
 use tokio::sync::watch;
+use tokio::time::timeout;
 
-use crate::connection::{SourceConnection, build_protocol_error, parse_column};
+use crate::connection::{SourceConnection, build_protocol_error, is_source_running, parse_column};
 use crate::record::{Import, PROGRESS_INTERVAL};
 use crate::repair::{Repairs, collect_repairs};
 
@@ -22,6 +23,14 @@ const XLOG_FPI_FOR_HINT: u8 = 0xA0;
 const WAL_LEVEL_MINIMAL: u32 = 0;
 /// Each status update asks for a reply, so a longer silence means that the source is unreachable.
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(60);
+/// The connection ends when the log has accepted no WAL for this long. Its slot would fill the source's disk, and its WAL
+/// sender would block the source's shutdown.
+const LOG_STALL_TIMEOUT: Duration = Duration::from_secs(30);
+/// The slot advances after this time or this much WAL.
+const SLOT_ADVANCE_INTERVAL: Duration = Duration::from_secs(30);
+const SLOT_ADVANCE_BYTES: u64 = 256 << 20;
+/// A source that takes no new connections for this long is not assumed to be writing its shutdown checkpoint.
+const MAX_SLOT_ADVANCE_DELAY: Duration = Duration::from_secs(300);
 
 /// The durable LSN and the last whole record below it, or the writer's failure.
 struct CommitObserver(watch::Sender<Result<(Lsn, Lsn)>>);
@@ -60,14 +69,19 @@ pub async fn follow_wal(
     let authority = || async { Ok(Transaction::new().require_unchanged(&import.load_record().await?)) };
     let (sender, commits) = watch::channel(Ok((Lsn::ZERO, Lsn::ZERO)));
     let observer = Arc::new(CommitObserver(sender));
-    let writer = LogWriter::open_with_authority(
+    let mut open_writer = Box::pin(LogWriter::open_with_authority(
         &import.cluster.log,
         import.branch,
         ComputeId(rand::random()),
         authority,
         observer,
-    )
-    .await?;
+    ));
+    let Ok(writer) = timeout(LOG_STALL_TIMEOUT, &mut open_writer).await else {
+        drop(connection);
+        open_writer.await?.close().await?;
+        return Err(build_stall_error());
+    };
+    let writer = writer?;
     let start_lsn = writer.get_start().lsn;
     let decoder = WalDecoder::new(start_lsn, SegmentSize::new(log.wal_segment_bytes)?);
     let mut follower = Follower {
@@ -78,12 +92,18 @@ pub async fn follow_wal(
         decoder,
         connection_lsn,
         shutdown_lsn: None,
+        needs_backup: !repairs.is_empty()
+            || !copied_templates.is_empty()
+            || copy.lacks_full_page_writes
+            || copy.restart_lsn.is_some(),
         repairs,
         copied_templates,
         copy,
         state,
     };
     let result = follower.stream_wal(&mut connection, slot).await;
+    // Closing the log can wait for its quorum, and the source must not wait with it.
+    drop(connection);
     let end_lsn = writer.close().await?.lsn;
     follower.state.is_source_shut_down =
         follower.shutdown_lsn == Some(end_lsn) || (follower.state.is_source_shut_down && end_lsn == start_lsn);
@@ -105,20 +125,29 @@ struct Follower<'a> {
     copied_templates: BTreeSet<u32>,
     /// Only the fields that describe the source's WAL are current.
     copy: CopyCheckpoint,
+    /// The latest metadata backup may lack a change of the previous three fields.
+    needs_backup: bool,
     state: &'a mut FollowState,
 }
 
 impl Follower<'_> {
     async fn stream_wal(&mut self, connection: &mut SourceConnection, slot: &str) -> Result<()> {
         let start_lsn = self.start_lsn;
-        let timeline = self.state.timeline;
-        connection
-            .run_command(&format!("START_REPLICATION SLOT {slot} PHYSICAL {start_lsn} TIMELINE {timeline}"))
+        let [can_be_synchronous] = connection
+            .query_row("SELECT current_setting('synchronous_standby_names') ~* '[*]|branchline import'")
             .await?;
+        self.start_stream(connection, slot).await?;
+        // A new slot begins at the source's last checkpoint, and only a flush position can move it back.
+        if can_be_synchronous == "f" {
+            connection.send_copy_data(&encode_status_update(start_lsn, start_lsn, false)).await?;
+        }
+        connection.send_copy_data(&encode_status_update(start_lsn, Lsn::ZERO, false)).await?;
         (self.state.connection_error, self.state.is_source_shut_down) = (None, false);
         let mut reports = tokio::time::interval(PROGRESS_INTERVAL);
         reports.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
-        let mut receive_time = Instant::now();
+        let [mut receive_time, mut commit_time, mut advance_time, mut probe_time] = [Instant::now(); 4];
+        let [mut slot_lsn, mut probe_lsn] = [start_lsn; 2];
+        let mut previous_durable_lsn = start_lsn;
         loop {
             let (durable_lsn, record_end_lsn) = self.commits.borrow_and_update().clone()?;
             let durable_lsn = durable_lsn.max(start_lsn);
@@ -126,26 +155,72 @@ impl Follower<'_> {
             if self.import.is_cutover_reached(self.state) {
                 return Ok(());
             }
+            let is_idle = durable_lsn == self.decoder.get_input_lsn();
+            if std::mem::replace(&mut previous_durable_lsn, durable_lsn) != durable_lsn || is_idle {
+                commit_time = Instant::now();
+            } else if commit_time.elapsed() > LOG_STALL_TIMEOUT {
+                return Err(build_stall_error());
+            }
+            let is_advance_due =
+                durable_lsn - probe_lsn >= SLOT_ADVANCE_BYTES || probe_time.elapsed() > SLOT_ADVANCE_INTERVAL;
+            if durable_lsn > slot_lsn && is_advance_due {
+                // A source that is shutting down starts no new stream, so the log would lack its last WAL.
+                if advance_time.elapsed() > MAX_SLOT_ADVANCE_DELAY || is_source_running(&self.import.source_uri).await {
+                    self.advance_slot(connection, slot, durable_lsn).await?;
+                    (slot_lsn, advance_time) = (durable_lsn, Instant::now());
+                }
+                (probe_lsn, probe_time) = (durable_lsn, Instant::now());
+                continue;
+            } else if durable_lsn == slot_lsn {
+                (advance_time, probe_time) = (Instant::now(), Instant::now());
+            }
             let has_capacity = self.decoder.get_input_lsn() - durable_lsn < MAX_UNCOMMITTED_BYTES;
             tokio::select! {
                 message = connection.receive_copy_data(), if has_capacity => {
                     receive_time = Instant::now();
                     self.apply_message(message?.ok_or_else(|| Error::unavailable("the source ended its WAL stream"))?).await?;
                 }
-                // A source that shuts down, or that counts this stream as a synchronous standby, waits for this update.
+                // A source that shuts down waits for this update.
                 _ = self.commits.changed() => {
                     let durable_lsn = self.commits.borrow().clone()?.0;
-                    connection.send_copy_data(&encode_status_update(durable_lsn, false)).await?;
+                    connection.send_copy_data(&encode_status_update(durable_lsn, Lsn::ZERO, false)).await?;
                 }
                 _ = reports.tick() => {
                     if has_capacity && receive_time.elapsed() > SILENCE_TIMEOUT {
-                        return Err(Error::unavailable(format!("the source has been silent for {SILENCE_TIMEOUT:?}")));
+                        return Err(build_silence_error());
                     }
-                    connection.send_copy_data(&encode_status_update(durable_lsn, true)).await?;
+                    connection.send_copy_data(&encode_status_update(durable_lsn, Lsn::ZERO, true)).await?;
                     self.import.report_follow_state(self.state).await;
                 }
             }
         }
+    }
+
+    async fn start_stream(&self, connection: &mut SourceConnection, slot: &str) -> Result<()> {
+        let (lsn, timeline) = (self.decoder.get_input_lsn(), self.state.timeline);
+        let command = format!("START_REPLICATION SLOT {slot} PHYSICAL {lsn} TIMELINE {timeline}");
+        connection.run_command(&command).await.map(drop)
+    }
+
+    /// Only its own connection can advance a temporary slot, and that runs no SQL while it streams.
+    async fn advance_slot(&mut self, connection: &mut SourceConnection, slot: &str, lsn: Lsn) -> Result<()> {
+        let build_error = |_| build_silence_error();
+        connection.send_copy_done().await?;
+        while let Some(message) =
+            timeout(SILENCE_TIMEOUT, connection.receive_copy_data()).await.map_err(build_error)??
+        {
+            self.apply_message(message).await?;
+        }
+        let query = format!(
+            "SELECT pg_replication_slot_advance(slot_name, '{lsn}') FROM pg_replication_slots \
+            WHERE slot_name = '{slot}' AND restart_lsn < '{lsn}'"
+        );
+        let restart_stream = async {
+            connection.skip_results().await?;
+            connection.run_command(&query).await?;
+            self.start_stream(connection, slot).await
+        };
+        timeout(SILENCE_TIMEOUT, restart_stream).await.map_err(build_error)?
     }
 
     /// WAL data is `w`, its LSN, the end of the source's WAL, a time and the bytes. A keepalive is `k` and that end.
@@ -203,6 +278,7 @@ impl Follower<'_> {
                 record.copied_templates.extend(&self.copied_templates);
             };
             self.import.update_record(extend_record).await?;
+            self.needs_backup = true;
         }
         if self.copy != stored_copy {
             let copy = self.copy;
@@ -212,6 +288,11 @@ impl Follower<'_> {
                 checkpoint.restart_lsn = copy.restart_lsn;
             };
             self.import.update_checkpoint(merge_fields).await?;
+            self.needs_backup = true;
+        }
+        // The log keeps this WAL through a restore of etcd, and no follower decodes it again.
+        if std::mem::take(&mut self.needs_backup) {
+            self.import.cluster.context.metadata.wait_for_backup().await?;
         }
         self.writer.append_wal(lsn, &message)
     }
@@ -237,10 +318,18 @@ fn changes_database(record: &Record, event: &Event, oid: u32) -> bool {
     }
 }
 
-/// Reports `durable_lsn` as written, flushed and applied.
-fn encode_status_update(durable_lsn: Lsn, needs_reply: bool) -> Vec<u8> {
+fn build_silence_error() -> Error {
+    Error::unavailable(format!("the source has been silent for {SILENCE_TIMEOUT:?}"))
+}
+
+fn build_stall_error() -> Error {
+    Error::unavailable(format!("the log has accepted no WAL for {LOG_STALL_TIMEOUT:?}, so the import left the source"))
+}
+
+/// While `flush_lsn` is zero, the source never counts the stream as a synchronous standby, whatever its settings are.
+fn encode_status_update(write_lsn: Lsn, flush_lsn: Lsn, needs_reply: bool) -> Vec<u8> {
     let mut message = vec![b'r'];
-    (0..3).for_each(|_| message.put_u64(durable_lsn.0));
+    [write_lsn, flush_lsn, Lsn::ZERO].into_iter().for_each(|lsn| message.put_u64(lsn.0));
     message.put_i64(Timestamp::now().0);
     message.put_u8(needs_reply.into());
     message

@@ -22,10 +22,19 @@ pub struct SlotState([u8; DATA_BYTES]);
 impl SlotState {
     /// Returns `None` for a slot that ends with its session.
     pub fn parse_file(contents: &[u8]) -> Result<Option<Self>> {
+        Ok(Some(Self::parse_any_file(contents)?).filter(Self::is_persistent))
+    }
+
+    /// Also returns a temporary slot, and one that is being created.
+    pub fn parse_any_file(contents: &[u8]) -> Result<Self> {
         verify_checksum(contents, STATE_MAGIC, "state")?;
         let data = contents.get(HEADER_BYTES..).and_then(|data| data.try_into().ok());
         let build_error = || Error::corruption(format!("a replication slot's file has {} bytes", contents.len()));
-        Ok(Some(Self(data.ok_or_else(build_error)?)).filter(|slot| slot.0[PERSISTENCY_OFFSET] == 0))
+        Ok(Self(data.ok_or_else(build_error)?))
+    }
+
+    pub fn is_persistent(&self) -> bool {
+        self.0[PERSISTENCY_OFFSET] == 0
     }
 
     /// `contents` are those of the file at [`Self::format_snapshot_path`].

@@ -2,6 +2,7 @@
 
 mod password;
 mod repair;
+pub mod settings;
 
 use std::sync::Arc;
 
@@ -28,8 +29,9 @@ pub fn build_routes(agent: &Arc<Agent>) -> Router {
         })
         .add_handler(|agent, RepairImport { name, skips_locked_objects }| async move {
             let import = agent.cluster.records.metadata.get_required::<ImportRecord>(&name).await?;
-            repair::apply_repairs(&agent.get_primary(import.branch).await?.server.admin, &import, skips_locked_objects)
-                .await
+            let admin = agent.get_primary(import.branch).await?.server.admin.clone();
+            settings::reset_source_settings(&admin).await?;
+            repair::apply_repairs(&admin, &import, skips_locked_objects).await
         })
         .add_handler(|agent, CheckRolePassword { branch, role, password }| async move {
             password::check_role_password(&agent.get_primary(branch).await?.server.admin, &role, &password).await

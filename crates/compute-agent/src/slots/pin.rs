@@ -46,9 +46,10 @@ pub async fn publish_pins(
 fn build_pin(branch: BranchId, server: &SharedServer, directory: &ServerDirectory) -> Result<Option<SlotPinRecord>> {
     let (mut restart_lsns, mut logical_slots) = (Vec::new(), Vec::new());
     for (name, contents) in read_state_files(directory)? {
-        let Some(slot) = SlotState::parse_file(&contents)? else { continue };
+        // Any slot can become persistent at its position: by a copy, or at the end of its creation.
+        let slot = SlotState::parse_any_file(&contents)?;
         restart_lsns.extend(slot.get_restart_lsn());
-        logical_slots.extend(slot.is_logical().then_some(name));
+        logical_slots.extend((slot.is_logical() && slot.is_persistent()).then_some(name));
     }
     logical_slots.sort_unstable();
     let lsn = restart_lsns.into_iter().min().map(|lsn| server.get_segment_size().get_segment_start(lsn));
