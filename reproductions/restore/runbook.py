@@ -162,7 +162,9 @@ def check_ending_a_keeps_commits_between_deleting_batches(context):
     statements = [f"DELETE FROM orders WHERE id / 500 = {index}" for index in range(5)]
     changes = "UPDATE orders SET total = 55 WHERE id = 1500; INSERT INTO orders VALUES (1991, 66)"
     statements.insert(2 * context.should_inject_fault, f"DELETE FROM orders WHERE id IN (1600, 1991); {changes}")
-    shop.run_writes(*statements)
+    shop.run_writes(*statements[:-1])
+    # On another connection, the small last batch is not part of the run.
+    shop.run_writes(statements[-1])
     reasons, listed_xids = repair_batches(shop, "DELETE")
     rows = shop.run_writes("SELECT id, total FROM orders WHERE id IN (1500, 1600, 1991) ORDER BY id")
     assert_equal("(id, total) after ending A", rows, [(1500, 55), (1991, 66)])

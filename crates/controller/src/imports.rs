@@ -290,6 +290,8 @@ async fn build_publication(
     let head = controller.log.get_head(branch).await?;
     let history_start = head.commit_time;
     let first_position = close_and_resolve_time(controller, branch, history_start).await?;
+    // A forced recovery can end the log at the archive's end, and only the import's record would tell that repairs are missing.
+    controller.log.archive_wal_up_to(branch, head.lsn.max(first_position.lsn)).await?;
     let horizon = HorizonRecord { branch, lsn: first_position.lsn, time: history_start };
     let pending = PendingDatabase { database: DatabaseRecord { history_start, ..database }, root: branch };
     let publication = pending.build_publication(controller, head).await?;

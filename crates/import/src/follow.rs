@@ -14,6 +14,7 @@ use tokio::sync::watch;
 use tokio::time::timeout;
 
 use crate::connection::{SourceConnection, build_protocol_error, is_source_running, parse_column};
+use crate::observations::{CUTOVER_MESSAGE_PREFIX, Observation, publish_observation};
 use crate::record::{Import, PROGRESS_INTERVAL};
 use crate::repair::{Repairs, collect_repairs};
 
@@ -259,6 +260,9 @@ impl Follower<'_> {
             match event {
                 Event::Checkpoint { is_shutdown: true, .. } if record.start_lsn >= self.connection_lsn => {
                     self.shutdown_lsn = Some(record.end_lsn);
+                }
+                Event::LogicalMessage { prefix, content, .. } if prefix == CUTOVER_MESSAGE_PREFIX.as_bytes() => {
+                    publish_observation(self.import.branch, Observation::CutoverMessage(content.to_vec()));
                 }
                 Event::CreateTablespace { .. } => {
                     return Err(Error::refused("the source created a tablespace, which cannot be imported"));

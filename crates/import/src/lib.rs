@@ -15,6 +15,7 @@ mod copy;
 mod dependencies;
 mod first_state;
 mod follow;
+mod observations;
 mod record;
 mod repair;
 mod source;
@@ -22,7 +23,7 @@ mod source;
 use std::collections::HashMap;
 use std::convert::Infallible;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use branchline_cluster_client::ClusterClient;
 use branchline_metadata::Transaction;
@@ -36,11 +37,14 @@ pub use crate::access_rules::read_access_rules;
 use crate::base_backup::BaseBackup;
 use crate::connection::{SourceConnection, is_source_running};
 pub use crate::dependencies::list_dependencies;
+use crate::observations::{Observation, publish_observation};
 use crate::record::Import;
 pub use crate::repair::{LOCKED_DATABASES, PREPARED_LOCKS};
 pub use crate::source::{find_cutover_lsn, inspect_source};
 
 const RETRY_INTERVAL: Duration = Duration::from_millis(500);
+/// During a longer interval between two probes, the source can have started, committed and stopped again.
+const MAX_PROBE_INTERVAL: Duration = Duration::from_secs(5);
 
 /// Runs each import that names this node, for as long as its record exists. A copy records its progress once in
 /// each `checkpoint_interval`.
@@ -76,7 +80,10 @@ impl Import {
     async fn run_to_end(self, state: ImportState) {
         let result = match state {
             ImportState::Pending | ImportState::Copying { .. } => self.run_from_start().await,
-            ImportState::Following(state) => self.copy_and_follow(None, None, state).await,
+            // Nobody has probed the source while no agent ran the import.
+            ImportState::Following(state) => {
+                self.copy_and_follow(None, None, FollowState { is_source_shut_down: false, ..state }).await
+            }
             ImportState::Finished { .. } | ImportState::Failed { .. } => return,
         };
         let state = result.map_or_else(
@@ -159,8 +166,11 @@ impl Import {
             if state.is_source_shut_down && is_source_running(&self.source_uri).await {
                 state.is_source_shut_down = false;
             }
+            let probe_time = Instant::now();
             self.report_follow_state(&mut state).await;
             tokio::time::sleep(RETRY_INTERVAL).await;
+            state.is_source_shut_down &= probe_time.elapsed() < MAX_PROBE_INTERVAL;
+            publish_observation(self.branch, Observation::Probe { is_shut_down: state.is_source_shut_down });
         }
     }
 }

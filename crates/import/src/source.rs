@@ -1,14 +1,21 @@
 //! Questions about the source server, and the login of the imported one.
 
+use std::time::Duration;
+
 use branchline_cluster_client::ClusterClient;
 use branchline_metadata::records::{FollowState, ImportRecord, ImportState, POSTGRES_MAJOR_VERSION};
 use branchline_rpc::calls::import::SourceDescription;
 use branchline_types::{Error, Lsn, Result, Secret};
+use tokio::time::timeout;
 
 use crate::connection::{ConnectionKind, SourceConnection, is_source_running, parse_column, parse_source_uri};
 use crate::follow::reserve_wal;
+use crate::observations::{CUTOVER_MESSAGE_PREFIX, Observer};
 use crate::record::PROGRESS_INTERVAL;
 use crate::repair::{check_imported_transactions, check_prepared_transactions};
+
+/// It is shorter than the controller's timeout for the call.
+const FOLLOWER_TIMEOUT: Duration = Duration::from_secs(45);
 
 /// Refuses a source that cannot be imported, before anything is copied.
 pub async fn inspect_source(uri: &Secret) -> Result<SourceDescription> {
@@ -84,8 +91,8 @@ pub async fn open_session(uri: &Secret, state: &FollowState) -> Result<SourceCon
 }
 
 /// Returns a flushed record boundary after every change that the source has logged.
-pub async fn flush_source_wal(connection: &mut SourceConnection, message_prefix: &str) -> Result<Lsn> {
-    let query = format!("SELECT pg_logical_emit_message(false, '{message_prefix}', '', true)");
+pub async fn flush_source_wal(connection: &mut SourceConnection, message_prefix: &str, content: &str) -> Result<Lsn> {
+    let query = format!("SELECT pg_logical_emit_message(false, '{message_prefix}', '{content}', true)");
     parse_column(connection.run_command(&query).await?.first(), 0)
 }
 
@@ -111,17 +118,32 @@ pub async fn find_cutover_lsn(cluster: &ClusterClient, name: &String, is_forced:
     let ImportState::Following(state) = &import.state else {
         return Err(Error::unavailable(format!("the import of {name} is not following its source")));
     };
+    let (mut observer, nonce) = (Observer::new(import.branch), format!("{:032x}", rand::random::<u128>()));
+    let wait_for_failure = async || loop {
+        if let ImportState::Failed { message } = metadata.get_required::<ImportRecord>(name).await?.value.state {
+            return Err(Error::refused(format!("the import of {name} failed: {message}")));
+        }
+        tokio::time::sleep(PROGRESS_INTERVAL).await;
+    };
     let flush_wal = async {
         // The import would never reach the LSN of a source that does not let it follow again.
         if state.connection_error.is_some() {
             reserve_wal(&mut reconnect_to_source(&import.source_uri, state).await?).await?;
         }
         let mut connection = open_session(&import.source_uri, state).await?;
-        Ok::<_, Error>((flush_source_wal(&mut connection, "branchline.cutover").await?, connection))
+        Ok::<_, Error>((flush_source_wal(&mut connection, CUTOVER_MESSAGE_PREFIX, &nonce).await?, connection))
     };
     match flush_wal.await {
         Ok((lsn, _)) if is_forced => Ok(lsn),
         Ok((lsn, mut connection)) => {
+            // The URI can lead to another history with the same identity, such as another branch. Its LSN then proves nothing.
+            tokio::select! {
+                () = observer.wait_for_message(nonce.as_bytes()) => {}
+                result = wait_for_failure() => return result,
+                () = tokio::time::sleep(FOLLOWER_TIMEOUT) => return Err(Error::unavailable(format!(
+                    "the import of {name} has not received its source's WAL up to {lsn} within {FOLLOWER_TIMEOUT:?}; repeat the cutover"
+                ))),
+            }
             // The follower records a repair before it appends the WAL that needs it.
             let wait_for_follower = async {
                 loop {
@@ -136,7 +158,11 @@ pub async fn find_cutover_lsn(cluster: &ClusterClient, name: &String, is_forced:
         }
         Err(error) if !state.is_consistent_at(state.imported_lsn) => Err(error),
         Err(_) if is_forced => Ok(state.imported_lsn),
-        Err(_) if state.is_source_shut_down && !is_source_running(&import.source_uri).await => {
+        Err(_)
+            if state.is_source_shut_down
+                && !is_source_running(&import.source_uri).await
+                && timeout(FOLLOWER_TIMEOUT, observer.is_source_shut_down()).await == Ok(true) =>
+        {
             check_imported_transactions(cluster, &import, state.imported_lsn).await.map(|()| state.imported_lsn)
         }
         Err(error) => Err(error.add_context(format!(

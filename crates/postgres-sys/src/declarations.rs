@@ -536,12 +536,13 @@ declare_postgres_interface! {
         PgStat_SubXactStatus { first: *mut PgStat_TableXactStatus }
         PgStat_TableStatus { id: Oid }
         PgStat_TableXactStatus {
-            tuples_updated: i64, tuples_deleted: i64, parent: *mut PgStat_TableStatus, next: *mut PgStat_TableXactStatus
+            tuples_updated: i64, tuples_deleted: i64, truncdropped: bool, parent: *mut PgStat_TableStatus,
+            next: *mut PgStat_TableXactStatus
         }
         Plan {}
         PlannedStmt {
-            jitFlags: c_int, planTree: *mut Plan, relationOids: *mut List, utilityStmt: *mut Node, stmt_location: c_int,
-            stmt_len: c_int, rtable: *mut List
+            jitFlags: c_int, planTree: *mut Plan, utilityStmt: *mut Node, stmt_location: c_int,
+            stmt_len: c_int, rtable: *mut List, hasModifyingCTE: bool
         }
         Port {
             sock: c_int, remote_host: *mut c_char, remote_port: *mut c_char, database_name: *mut c_char,
@@ -554,13 +555,13 @@ declare_postgres_interface! {
         PublicationDesc {}
         Query {}
         QueryCompletion {}
-        QueryDesc { operation: CmdType, plannedstmt: *mut PlannedStmt, estate: *mut EState }
+        QueryDesc { operation: CmdType, sourceText: *const c_char, plannedstmt: *mut PlannedStmt, estate: *mut EState }
         QueryEnvironment {}
         RangeTblEntry { relkind: c_char }
         RangeVar {}
         RawStmt { stmt: *mut Node, stmt_location: c_int }
         RelFileLocator { spcOid: Oid, dbOid: Oid, relNumber: Oid }
-        RelationData { rd_rel: *mut FormData_pg_class }
+        RelationData { rd_id: Oid, rd_rel: *mut FormData_pg_class }
         ReplicationSlot { effective_xmin: TransactionId, effective_catalog_xmin: TransactionId }
         ReplicationSlotCtlData {}
         ReplicationSlotPersistentData {
@@ -968,6 +969,7 @@ declare_postgres_interface! {
         fn get_attname(relation: Oid, column: AttrNumber, is_missing_allowed: bool) -> *mut c_char;
         fn get_atttype(relation: Oid, column: AttrNumber) -> Oid;
         fn get_backup_status() -> SessionBackupState;
+        fn get_attnum(relation: Oid, name: *const c_char) -> AttrNumber;
         fn get_database_name(database: Oid) -> *mut c_char;
         fn get_func_leakproof(function: Oid) -> bool;
         fn get_func_name(function: Oid) -> *mut c_char;

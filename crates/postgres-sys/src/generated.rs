@@ -656,6 +656,7 @@ impl PgStat_TableStatus {
 impl PgStat_TableXactStatus {
     pub const tuples_updated: Field<Self, i64> = Field::new(8);
     pub const tuples_deleted: Field<Self, i64> = Field::new(16);
+    pub const truncdropped: Field<Self, bool> = Field::new(24);
     pub const parent: Field<Self, *mut PgStat_TableStatus> = Field::new(72);
     pub const next: Field<Self, *mut PgStat_TableXactStatus> = Field::new(80);
 }
@@ -663,11 +664,11 @@ impl PgStat_TableXactStatus {
 impl PlannedStmt {
     pub const jitFlags: Field<Self, c_int> = Field::new(32);
     pub const planTree: Field<Self, *mut Plan> = Field::new(40);
-    pub const relationOids: Field<Self, *mut List> = Field::new(120);
     pub const utilityStmt: Field<Self, *mut Node> = Field::new(144);
     pub const stmt_location: Field<Self, c_int> = Field::new(152);
     pub const stmt_len: Field<Self, c_int> = Field::new(156);
     pub const rtable: Field<Self, *mut List> = Field::new(56);
+    pub const hasModifyingCTE: Field<Self, bool> = Field::new(25);
 }
 
 impl Port {
@@ -693,6 +694,7 @@ impl PreparedStatement {
 
 impl QueryDesc {
     pub const operation: Field<Self, CmdType> = Field::new(0);
+    pub const sourceText: Field<Self, *const c_char> = Field::new(16);
     pub const plannedstmt: Field<Self, *mut PlannedStmt> = Field::new(8);
     pub const estate: Field<Self, *mut EState> = Field::new(80);
 }
@@ -713,6 +715,7 @@ impl RelFileLocator {
 }
 
 impl RelationData {
+    pub const rd_id: Field<Self, Oid> = Field::new(72);
     pub const rd_rel: Field<Self, *mut FormData_pg_class> = Field::new(56);
 }
 

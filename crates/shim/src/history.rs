@@ -7,6 +7,7 @@
 #![allow(unsafe_code)]
 
 mod custom_plans;
+mod last_batch;
 mod subcommands;
 mod unlogged_writes;
 
@@ -141,6 +142,7 @@ pub unsafe fn record_query(query: *mut sys::QueryDesc) {
     // SAFETY: the caller guarantees it.
     unsafe {
         custom_plans::record_query(query);
+        last_batch::record_query(query);
         unlogged_writes::record_query(query);
     }
 }
@@ -393,11 +395,26 @@ enum ChangeSize {
     Notable,
 }
 
+/// Adds the truncations that have passed no access hook, such as those of a subscription's worker.
+fn record_truncations() {
+    for entry in iterate_written_tables() {
+        // SAFETY: the entry lives until the transaction has ended, and a truncation locks its table. A dropped one has no kind.
+        unsafe {
+            let table = sys::PgStat_TableStatus::id.read_value(sys::PgStat_TableXactStatus::parent.read_value(entry));
+            if sys::PgStat_TableXactStatus::truncdropped.read_value(entry)
+                && sys::get_rel_relkind(table) as u8 == b'r'
+                && sys::get_rel_persistence(table) as u8 != b't'
+            {
+                record_change("TRUNCATE", table, read_name(table));
+            }
+        }
+    }
+}
+
 /// Returns nothing for a transaction that is too small to be a batch, and then needs no catalog look-up. An error leaks the list.
-fn sum_row_counts() -> ManuallyDrop<Vec<TableCounts>> {
+fn sum_row_counts(min_row_count: i64) -> ManuallyDrop<Vec<TableCounts>> {
     let mut tables = ManuallyDrop::new(Vec::<TableCounts>::new());
-    if iterate_row_counts().map(RowCounts::get_total).sum::<i64>() < MIN_BATCH_ROW_COUNT && !custom_plans::has_counts()
-    {
+    if iterate_row_counts().map(RowCounts::get_total).sum::<i64>() < min_row_count && !custom_plans::has_counts() {
         return tables;
     }
     for counts in iterate_row_counts().filter(|counts| counts.is_user_table()) {
@@ -424,7 +441,9 @@ fn sum_row_counts() -> ManuallyDrop<Vec<TableCounts>> {
             deleted: (reported.deleted - deleted).max(0),
             ..reported
         };
-        if total.is_some_and(|total| total.includes_children) {
+        // Batches from compressed chunks and from others must have the same action, to form one run.
+        // SAFETY: the transaction is still in progress, and has locked the table.
+        if unsafe { sys::has_subclass(reported.table) && sys::get_rel_relkind(reported.table) as u8 == b'r' } {
             add_row_counts(&mut tables, reported.table, true, uncounted);
         }
         add_row_counts(&mut tables, reported.table, false, uncounted);
@@ -454,14 +473,14 @@ fn add_row_counts(tables: &mut Vec<TableCounts>, table: sys::Oid, includes_child
     }
 }
 
-fn classify_row_counts(tables: &[TableCounts]) -> ChangeSize {
+fn classify_row_counts(tables: &[TableCounts], min_row_count: i64) -> ChangeSize {
     let total: i64 = tables.iter().filter(|table| !table.includes_children).map(|table| table.counts.get_total()).sum();
     let mut used_tables = tables.iter().filter(|table| !table.is_unused_parent());
     let is_mostly_changed =
         |table: &TableCounts| table.has_mostly_changed_partition || table.counts.is_most_of(table.estimated_row_count);
     if total >= LARGE_ROW_COUNT || used_tables.clone().any(is_mostly_changed) {
         ChangeSize::Notable
-    } else if used_tables.any(|table| table.counts.get_total() >= MIN_BATCH_ROW_COUNT) {
+    } else if used_tables.any(|table| table.counts.get_total() >= min_row_count) {
         ChangeSize::Batch
     } else {
         ChangeSize::Ordinary
@@ -486,9 +505,14 @@ fn log_summary() {
             lock_collector().add_change("REVERT", Some(table.to_owned()), None);
         }
     }
+    record_truncations();
     let has_ddl = !lock_collector().changes.is_empty();
-    let tables = sum_row_counts();
-    let size = classify_row_counts(&tables);
+    let has_uncounted_rows = custom_plans::has_uncounted_rows(iterate_row_counts());
+    let min_row_count = if last_batch::finish_transaction() || has_uncounted_rows { 1 } else { MIN_BATCH_ROW_COUNT };
+    let tables = sum_row_counts(min_row_count);
+    let size = if has_uncounted_rows { ChangeSize::Notable } else { classify_row_counts(&tables, min_row_count) };
+    // Such a summary matches every table, and so also the hypertable.
+    lock_collector().is_incomplete |= has_uncounted_rows;
     if !matches!(size, ChangeSize::Ordinary) {
         record_row_counts(&tables);
     }
@@ -546,7 +570,8 @@ pub fn handle_transaction_event(event: sys::XactEvent) {
         }
         sys::XACT_EVENT_COMMIT | sys::XACT_EVENT_ABORT | sys::XACT_EVENT_PREPARE => {
             *lock_collector() = Collector::new();
-            custom_plans::discard_counts(0);
+            custom_plans::clear_state();
+            last_batch::clear_state();
             unlogged_writes::clear_state();
         }
         _ => {}

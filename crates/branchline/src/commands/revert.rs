@@ -277,7 +277,10 @@ fn describe_reversal(request: &RevertTransactions, Reversal { report, .. }: &Rev
         notes.push("In a merged row, a later write of the same value as the mistake's is undone too.".into());
     }
     if request.run.is_some() {
-        notes.push("A transaction under 20 rows, such as a script's last, is not part of the run.".into());
+        notes.push(
+            "A transaction under 20 rows is not part of the run, unless it repeats its connection's previous batch."
+                .into(),
+        );
     }
     notes.push("Values that the application derived from the damaged rows stay as they are.".into());
     notes.extend(report.warnings.iter().map(|warning| escape_text(warning)));

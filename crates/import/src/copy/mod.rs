@@ -127,7 +127,7 @@ impl Copier<'_> {
 
         // A reply on the backup's own session also proves that the backup mode has lasted.
         let find_end = self.session.run_request(|connection| match record.copy.has_lost_backup_mode {
-            true => flush_source_wal(connection, "branchline.copy").boxed(),
+            true => flush_source_wal(connection, "branchline.copy", "").boxed(),
             false => stop_backup_mode(connection).boxed(),
         });
         find_end.await

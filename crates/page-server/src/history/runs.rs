@@ -105,6 +105,19 @@ pub fn extend_run(run: &mut BatchRun, addition: BatchRun) {
     }
 }
 
+/// Returns the rest of `run` after its first `batches`, which begins with `next_commit`.
+pub fn remove_batches(mut run: BatchRun, batches: &[NotableCommit], next_commit: NotableCommit) -> BatchRun {
+    let mut summary = run.first_commit.summary;
+    for change in batches.iter().flat_map(|batch| &batch.summary.changes) {
+        if let Some(total) = summary.changes.iter_mut().find(|total| is_same_target(total, change)) {
+            total.row_count = total.row_count.map(|count| count.saturating_sub(change.row_count.unwrap_or(0)));
+        }
+    }
+    summary.changes.retain(|change| change.row_count != Some(0));
+    run.transaction_count -= batches.len() as u64;
+    BatchRun { first_commit: NotableCommit { summary, ..next_commit }, ..run }
+}
+
 /// A parent's sum counts its children's rows again, but a summary can lack some of those children.
 fn count_rows(commit: &NotableCommit) -> u64 {
     let list_counts = |is_inherited| {

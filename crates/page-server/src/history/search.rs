@@ -107,6 +107,10 @@ impl Index {
         let (commits, continue_until) = self.find_commits(request, &runs).await?;
         runs.retain(|run| continue_until.is_none_or(|time| run.first_commit.commit_time > time));
         runs.truncate(request.max_count + 1);
+        if let (Some(table), None) = (&request.table, request.xid) {
+            let trim_run = |run| self.trim_run(run, table, *request.commit_times.end());
+            runs = futures::future::try_join_all(runs.into_iter().map(trim_run)).await?.into_iter().flatten().collect();
+        }
         Ok(HistoryPage { commits, runs, continue_until, incomplete_until, rate })
     }
 
@@ -124,6 +128,41 @@ impl Index {
         let expired_runs = expired_runs.filter(|run| run.notable_commits != NotableShare::All);
         let incomplete_until = expired_runs.map(|run| run.last_commit_time).max().max(discard_time);
         Ok((runs, incomplete_until.filter(|time| time >= request.commit_times.start())))
+    }
+
+    /// Removes the batches before the first one that changed `table`. They can be those of a regular job of the same client.
+    /// Returns `None` if that batch follows `end_time`.
+    async fn trim_run(&self, run: BatchRun, table: &str, end_time: Timestamp) -> Result<Option<BatchRun>> {
+        if run.first_commit.summary.changes.windows(2).all(|pair| pair[0].table == pair[1].table) {
+            return Ok(Some(run));
+        }
+        let count = read_or_default(&self.branch, BATCH_COUNT_KEY, self.lsn).await?;
+        let ring = CommitRing { get_key: get_batch_key, count };
+        let first_number = self.find_range_until(ring, Timestamp(run.first_commit.commit_time.0 - 1)).await?.end;
+        let (mut numbers, mut scan_length) =
+            (first_number..count.min(first_number + MAX_SCANNED_COMMITS), FIRST_SCAN_LENGTH);
+        let mut earlier_batches = Vec::<NotableCommit>::new();
+        while !numbers.is_empty() {
+            for (commit, membership) in self.read_batches(ring, numbers.clone().take(scan_length as usize)).await? {
+                let Some(membership) = membership.filter(|membership| membership.run == run.first_commit.lsn) else {
+                    continue;
+                };
+                // The run's first batch is no longer stored, or a run with earlier batches has joined it.
+                if earlier_batches.is_empty() && commit.lsn != run.first_commit.lsn
+                    || !membership.joined_runs.is_empty()
+                {
+                    return Ok(Some(run));
+                } else if commit.summary.may_change_table(table) {
+                    return Ok(
+                        (commit.commit_time <= end_time).then(|| runs::remove_batches(run, &earlier_batches, commit))
+                    );
+                }
+                earlier_batches.push(commit);
+            }
+            numbers.start += scan_length;
+            scan_length = RUN_SCAN_LENGTH as u64;
+        }
+        Ok(Some(run))
     }
 
     async fn find_run_commits(&self, request: &ListRunCommits, runs: &[BatchRun]) -> Result<Vec<NotableCommit>> {

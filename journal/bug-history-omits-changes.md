@@ -1,0 +1,18 @@
+# `history` omitted some truncations, deletions and last batches
+
+**Found by** model-run tests of extensions and of the runbook.
+
+|Symptom|Cause|Fix|Test|
+|---|---|---|---|
+|A subscription's `TRUNCATE` had no entry, and `revert` refused it|Its worker does not call the access hook|The commit also lists each table that its statistics mark as truncated|`history_lists_replicated_truncation`, `reversal_restores_rows_of_replicated_truncation`|
+|A deletion from a compressed chunk had no entry if it went through a view, and formed another run than one from an uncompressed chunk|The count went to the plan's first relation, without the parent's action|It goes to the executor's target, with that action|`history_lists_deletion_from_compressed_chunk_through_view`, `run_includes_batches_of_compressed_and_other_chunks`|
+|The same in a `WITH` clause|Such a statement reports no count|If compressed tuples were deleted, the summary is notable and incomplete|`history_lists_deletion_from_compressed_chunk_in_with_clause`|
+|`revert --run` left a last batch of 19 rows|It was under the threshold|A connection's next write transaction after a batch counts if it repeats the statement|`reversal_of_run_includes_its_small_last_batch`|
+|`history --table` gave the XID of a regular job that never wrote the table|A run has only its first XID|The search reads the stored batches up to the first one of that table|`history_separates_mistake_from_run_of_regular_job`|
+
+Any small transaction after a batch was rejected as the rule for a last batch: on a pooled connection, `--run` would revert an unrelated commit.
+
+A script whose transactions all have under 20 rows is still not listed. At the server it equals an application that repeats one statement, so adding
+those up would make every such application a run.
+
+**Cost.** A hash of the statement's text for each statement of 20 rows, and for the statements of the next transaction. It was not measured.
