@@ -18,6 +18,7 @@ mod resolution;
 mod retained_wal;
 mod subscription;
 mod takeover;
+mod third_clock;
 
 use std::collections::{HashMap, HashSet};
 use std::sync::{Arc, OnceLock};
@@ -29,14 +30,15 @@ use branchline_node::NodeContext;
 use branchline_types::{BranchId, Error, Lsn, NodeName, Result, Timestamp};
 pub use evidence::{GetSavedCommit, GetWriterCommit};
 pub use fetch_pace::FetchPace;
-use futures::StreamExt;
 use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
 pub use lineage::Lineage;
 pub use missing_wal::MissingWal;
 pub use subscription::Subscription;
 use tokio::time::Instant;
 
 use crate::archive::{Archive, FrameCache};
+use crate::clock::BootTime;
 use crate::protocol::{MAX_CLOCK_SKEW, QUORUM_SIZE, REPLICA_COUNT};
 use crate::request::Request;
 use crate::writer::WriterThreads;
@@ -216,20 +218,33 @@ impl LogClient {
         let mut servers = self.get_nodes().list_records(&());
         servers.retain(|server| server.role == NodeRole::LogServer);
         servers.sort_by_key(|server| !server.is_reachable);
-        let read_clock =
-            |server: &Arc<Versioned<NodeRecord>>| self.0.pool.start_call::<Timestamp>(&server.name, Request::GetTime);
+        let read_clock = |server: &Arc<Versioned<NodeRecord>>| {
+            let (name, call) =
+                (server.name.clone(), self.0.pool.start_call::<Timestamp>(&server.name, Request::GetTime));
+            call.map(|time| time.ok().map(|time| (Some(name), time))).boxed()
+        };
         let mut calls: FuturesUnordered<_> = servers.iter().take(2 * REPLICA_COUNT - 1).map(read_clock).collect();
         // Of two clocks that disagree, either can be the wrong one.
         let is_decisive = |times: &[Timestamp]| match times {
             [first, second] => first.max(second).get_duration_since(*first.min(second)) <= MAX_CLOCK_SKEW,
             _ => times.len() > QUORUM_SIZE,
         };
-        let mut times = Vec::<Timestamp>::new();
+        let (mut names, mut times) = (Vec::new(), Vec::<Timestamp>::new());
         let mut deadline = Instant::now() + OPERATION_TIMEOUT;
         while let Ok(Some(result)) = tokio::time::timeout_at(deadline, calls.next()).await {
-            times.extend(result);
+            let Some((name, time)) = result else { continue };
+            names.extend(name);
+            times.push(time);
             if is_decisive(&times) {
                 deadline = deadline.min(Instant::now() + CLOCK_GRACE_PERIOD);
+            } else if times.len() == QUORUM_SIZE {
+                let names = names.clone();
+                let read_third_clock = async move {
+                    // A third log server normally answers first.
+                    tokio::time::sleep(CLOCK_GRACE_PERIOD).await;
+                    Some((None, self.read_third_clock(&names).await?.get_time(BootTime::now())))
+                };
+                calls.push(read_third_clock.boxed());
             }
         }
         if !is_decisive(&times) {

@@ -7,7 +7,7 @@ use branchline_metadata::records::Epoch;
 use branchline_types::{BranchId, Lsn, NodeName};
 
 use super::messages::{Acknowledgement, Append, Chunk, EpochKey, LeaseRequest, ReplicaAddress};
-use super::{LEASE_DURATION, QUORUM_SIZE, REPLICA_COUNT};
+use super::{LEASE_DURATION, MAX_CLOCK_SKEW, QUORUM_SIZE, REPLICA_COUNT};
 use crate::clock::{BootTime, WallClock};
 
 /// A writer renews its lease at each multiple of this interval, so that those of one machine share a message.
@@ -212,9 +212,20 @@ impl Replication {
         self.get_quorum_value(|replica| replica.lease_expiry)
     }
 
-    /// Returns the median of three clocks, or the earlier of two.
-    pub fn get_quorum_clock(&self) -> Option<WallClock> {
-        self.get_quorum_value(|replica| replica.clock)
+    /// Returns the two replicas that have answered, if they are the only ones and their clocks disagree.
+    pub fn find_disputed_clocks(&self) -> Option<[(&NodeName, WallClock); 2]> {
+        let mut clocks = self.replicas.iter().filter_map(|replica| Some((&replica.node, replica.clock?)));
+        let (first, second) = (clocks.next()?, clocks.next()?);
+        let difference = first.1.get_lag_behind(second.1).max(second.1.get_lag_behind(first.1));
+        (clocks.next().is_none() && difference > MAX_CLOCK_SKEW).then_some([first, second])
+    }
+
+    /// Returns the median of three clocks, or the earlier of two that agree. Two that disagree need `third_clock`.
+    pub fn get_quorum_clock(&self, third_clock: Option<WallClock>) -> Option<WallClock> {
+        match self.find_disputed_clocks() {
+            Some([(_, first), (_, second)]) => Some(third_clock?.clamp(first.min(second), first.max(second))),
+            None => self.get_quorum_value(|replica| replica.clock),
+        }
     }
 
     pub fn emit_messages(&mut self, outbox: &Outbox, now: BootTime, send: &mut impl FnMut(&NodeName, Append)) {

@@ -1,6 +1,7 @@
 //! Keeps a writer on three healthy log servers, in as many failure domains as possible.
 
 use std::collections::HashMap;
+use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -26,6 +27,7 @@ use crate::protocol::writer::ReplicaState;
 /// interval. The writers of a process thereby share their connection attempts.
 const REPAIR_INTERVAL: Duration = Duration::from_millis(250);
 const MIN_REPAIR_INTERVAL: Duration = Duration::from_millis(20);
+const THIRD_CLOCK_INTERVAL: Duration = Duration::from_millis(500);
 /// A server that refused appends is not chosen for this long, unless the quorum needs it.
 const FAILED_SERVER_DELAY: Duration = Duration::from_secs(10);
 
@@ -77,6 +79,19 @@ fn has_best_servers(client: &LogClient, transport: &Transport) -> bool {
     score == Score::BEST || score >= Score::compute_target(nodes.list_records(&()).iter().map(|record| &record.value))
 }
 
+async fn supply_third_clock(client: &LogClient, transport: &Transport) -> Infallible {
+    loop {
+        let servers = transport.state.lock().protocol.find_disputed_clocks();
+        if let Some(servers) = servers {
+            let clock = client.read_third_clock(&servers).await;
+            transport.update_state(|state| state.protocol.set_third_clock(clock));
+        }
+        // The writers of a process share their wake-ups.
+        let now = BootTime::now();
+        sleep(now.get_next_multiple(THIRD_CLOCK_INTERVAL).get_duration_since(now)).await;
+    }
+}
+
 impl Supervisor {
     /// Returns once the writer has stopped.
     pub async fn supervise_epochs(mut self) {
@@ -85,6 +100,7 @@ impl Supervisor {
         tokio::select! {
             biased;
             () = self.repair_epochs() => {}
+            never = supply_third_clock(&client, &transport) => match never {},
             never = migrate_writer(&client, &transport) => match never {},
             error = wait_for_missing_wal(&client, &transport, recorded_log) => {
                 transport.update_state(|state| state.protocol.record_failure(error));

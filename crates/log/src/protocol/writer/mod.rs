@@ -49,6 +49,7 @@ pub struct WriterState {
     archived_lsn: Lsn,
     end_lsn: Lsn,
     clock_guard: ClockGuard,
+    third_clock: Option<WallClock>,
     /// The last epoch that is known to be recorded in etcd. It is absent until the first proposal is recorded.
     current: Option<Replication>,
     proposed: Option<Replication>,
@@ -77,6 +78,7 @@ impl WriterState {
             archived_lsn: Lsn::ZERO,
             end_lsn: start_lsn,
             clock_guard: ClockGuard::new(start_lsn),
+            third_clock: None,
             current: None,
             proposed: None,
             is_submitted: false,
@@ -284,7 +286,18 @@ impl WriterState {
 
     /// Returns the wall clock of a quorum of log servers, once one has answered.
     pub fn get_quorum_clock(&self) -> Option<WallClock> {
-        self.iterate_epochs().find_map(Replication::get_quorum_clock)
+        self.iterate_epochs().find_map(|epoch| epoch.get_quorum_clock(self.third_clock))
+    }
+
+    /// Returns the two servers between whose clocks another node's must decide before a commit is sent.
+    pub fn find_disputed_clocks(&self) -> Option<[NodeName; 2]> {
+        self.iterate_epochs()
+            .find_map(Replication::find_disputed_clocks)
+            .map(|clocks| clocks.map(|(node, _)| node.clone()))
+    }
+
+    pub fn set_third_clock(&mut self, clock: Option<WallClock>) {
+        self.third_clock = clock;
     }
 
     /// Emits what is due. Call it after every other input, and at `get_next_deadline`.

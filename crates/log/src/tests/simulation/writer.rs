@@ -65,6 +65,8 @@ impl Writer {
         let now = self.simulation.get_time();
         let process = &mut *self.process.lock();
         let result = apply(process, now);
+        let true_time = self.simulation.lock_world().read_wall_clock(0);
+        process.protocol.set_third_clock(Some(WallClock::from_reading(true_time, now)));
         process.protocol.emit_messages(now, |node, append| self.send_append(node, append));
         let commit_state = process.protocol.get_commit_state();
         let world = &mut *self.simulation.lock_world();
