@@ -19,9 +19,9 @@ use super::recorder::Recorder;
 use super::transport::{State, Transport};
 use crate::LogClient;
 use crate::clock::BootTime;
-use crate::protocol::QUORUM_SIZE;
 use crate::protocol::messages::EpochKey;
 use crate::protocol::writer::ReplicaState;
+use crate::protocol::{QUORUM_SIZE, REPLICA_COUNT};
 
 /// While better log servers may exist, the supervisor looks for them soon after a failure, and at each multiple of this
 /// interval. The writers of a process thereby share their connection attempts.
@@ -189,8 +189,8 @@ impl Supervisor {
         }
         // While a proposal is undecided, commits need two quorums. Make none if etcd could not decide it.
         let log = self.client.get_metadata().get_required::<LogRecord>(&self.branch).await?;
-        if members.failed.is_empty() && members.silent.is_empty() {
-            // A full etcd answers reads, but refuses even a write whose conditions cannot hold.
+        if members.healthy.len() == REPLICA_COUNT {
+            // This move is optional. A full etcd answers reads, but refuses even a write whose conditions cannot hold.
             let conditions =
                 Transaction::new().require_absent::<LogRecord>(&self.branch).require_present::<LogRecord>(&self.branch);
             self.client.get_metadata().commit_transaction(conditions.put_record(&log.value)).await?;
