@@ -189,7 +189,8 @@ impl Supervisor {
         }
         // While a proposal is undecided, commits need two quorums. Make none if etcd could not decide it.
         let log = self.client.get_metadata().get_required::<LogRecord>(&self.branch).await?;
-        if members.healthy.len() == REPLICA_COUNT {
+        let (replicas, now) = (transport.state.lock().protocol.get_replicas().to_vec(), BootTime::now());
+        if replicas.iter().filter(|replica| replica.is_healthy(now)).count() == REPLICA_COUNT {
             // This move is optional. A full etcd answers reads, but refuses even a write whose conditions cannot hold.
             let conditions =
                 Transaction::new().require_absent::<LogRecord>(&self.branch).require_present::<LogRecord>(&self.branch);
