@@ -21,7 +21,11 @@ that way; it then loses only to a successor that still has a chunk.
 The first version passed both cases, but not the unit test: a replica reported the end before its gap until it had trimmed
 to the new record. A sealing survey therefore names the archive's end.
 
-**Cost.** A restored log reads the WAL that was archived after its backup, and is archived again only once every log server
+It also recorded the objects when the journals were complete. That read them for nothing, and hid the archived epochs from
+the simulation's oracle, so it now needs a gap, or a recovered log without a record boundary at the last object's end.
+
+**Cost.** A restored log with a gap reads the WAL that was archived after its backup. Every restored log is
+archived again only once every log server
 has answered.
 
 **Tests.** `recovery_keeps_commits_of_an_object_store_outage`, `recovery_keeps_commits_that_follow_recycled_wal` and

@@ -166,6 +166,18 @@ impl LogClient {
         Ok(false)
     }
 
+    /// Tells whether the journals have all WAL of `log` after `archived`, and that of the unrecorded archive objects.
+    async fn has_all_wal(&self, log: &LogRecord, archived: LogCursor) -> Result<bool> {
+        let Some(object) = self.open_archive(log.branch).list_objects_after(archived.get_lsn()).await?.pop() else {
+            return Ok(true);
+        };
+        let end_lsn = log.get_closed_end().lsn;
+        Ok(object.object_end <= end_lsn
+            && self.confirm_epochs(log, archived.get_lsn(), end_lsn).await.is_none()
+            // Without a record boundary there, the journals end with a replaced tail.
+            && self.truncate_log(&mut log.clone(), object.object_end, archived).await.is_ok())
+    }
+
     /// Records the archive objects that the backup lacks, unless the log may have continued after them on lost disks.
     /// Returns `Unavailable` if it did, because the recovery of `log` must then be repeated.
     ///
@@ -266,7 +278,9 @@ impl LogClient {
         let end_lsn = log.get_closed_end().lsn;
         let is_continued =
             |lsn| lsn <= end_lsn || inventory.has_wal_after(lsn) || (is_safe && inventory.has_recorded_disks(restored));
-        self.record_continuation(restored, log, record.as_ref(), is_continued).await?;
+        if gap.is_some() || !self.has_all_wal(log, archived).await? {
+            self.record_continuation(restored, log, record.as_ref(), is_continued).await?;
+        }
         let archive = self.open_archive(branch);
         match mode {
             RecoveryMode::Safe => {

@@ -122,7 +122,7 @@ impl LogClient {
         Err(Error::unavailable(format!("no other replica of epoch {} has the WAL at {from}", epoch.number)))
     }
 
-    async fn confirm_epochs(&self, log: &LogRecord, archived_lsn: Lsn, end_lsn: Lsn) -> Option<MissingWal> {
+    pub(super) async fn confirm_epochs(&self, log: &LogRecord, archived_lsn: Lsn, end_lsn: Lsn) -> Option<MissingWal> {
         if log.get_open_epoch().is_none() && log.get_closed_end().lsn < end_lsn {
             let error = Error::unavailable(format!("the log of branch {} ends before {end_lsn}", log.branch));
             return Some(MissingWal { is_proven: true, error });
