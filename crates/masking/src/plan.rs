@@ -38,15 +38,17 @@ impl<'a> TablePlan<'a> {
 
     /// Returns a query that PostgreSQL refuses unless each expression gives one value, which a staging table would not change.
     ///
-    /// `WHERE` allows no set-returning, window or aggregate function. The subquery has neither `tableoid` nor the table's row type.
+    /// `WHERE` allows no set-returning, window or aggregate function. The subquery has neither `tableoid` nor the table's row type,
+    /// and reads no table, so the query locks only those that the expressions read.
     pub fn build_expression_check(&self) -> String {
-        let Table { name, alias, columns, .. } = self.table;
+        let Table { alias, columns, .. } = self.table;
         let columns = columns.iter().filter(|column| !column.reads_table_oid);
-        let names: String = columns.map(|column| format!("{}, ", column.quoted_name)).collect();
+        let nulls: String =
+            columns.map(|column| format!("NULL::{} AS {}, ", column.type_name, column.quoted_name)).collect();
+        let system_columns =
+            "NULL::tid AS ctid, NULL::xid AS xmin, NULL::xid AS xmax, NULL::cid AS cmin, NULL::cid AS cmax";
         let conditions: String = self.values.iter().map(|value| format!(" AND ({value}) IS NULL")).collect();
-        format!(
-            "SELECT FROM (SELECT {names} ctid, xmin, xmax, cmin, cmax FROM {name}) AS {alias} WHERE true{conditions}"
-        )
+        format!("SELECT FROM (SELECT {nulls} {system_columns}) AS {alias} WHERE true{conditions}")
     }
 
     /// Returns the statement that inserts the masked rows of `source`, a table with the same columns.

@@ -4,6 +4,8 @@
 //! rules. Its definition never changes, so its views, policies, triggers and grants need no handling, and PostgreSQL
 //! itself checks constraints, computes generated columns and routes rows to partitions.
 
+use std::collections::HashMap;
+
 use branchline_types::{Error, Result, ResultExt, Secret};
 use futures::future::try_join_all;
 use tokio_postgres::types::Type;
@@ -26,19 +28,35 @@ fn format_staging_name(member: &Member) -> String {
 
 /// Refuses an invalid expression before any table is rewritten. It reads no row, so PostgreSQL's message is safe to show.
 pub async fn check_statements(pool: &SessionPool<'_>, database: &Database, tables: &[TablePlan<'_>]) -> Result<()> {
-    for plan in tables.iter().filter(|plan| plan.database == database.name && plan.is_rewritten()) {
+    let plans = Vec::from_iter(tables.iter().filter(|plan| plan.database == database.name && plan.is_rewritten()));
+    let incomplete_members = plans.iter().flat_map(|plan| {
+        plan.table.members.iter().filter(|member| !member.has_rows).chain(plan.rewritten_members.iter().copied())
+    });
+    let incomplete_names = HashMap::<_, _>::from_iter(incomplete_members.map(|member| (member.oid, &member.name)));
+    let convert_error = |error: tokio_postgres::Error| match error.as_db_error() {
+        Some(cause) if ["0A", "22", "3F", "42"].contains(&&cause.code().code()[..2]) => Error::refused(cause.message()),
+        _ => redact_error(error),
+    };
+    let check_table = async |plan: &TablePlan<'_>| {
         let session = pool.open_session(Some(&database.name)).await?;
+        let prepare_statement =
+            async |text: String| session.client.prepare_typed(&text, &[Type::TEXT]).await.map_err(convert_error);
         session.apply_owner_settings(&plan.table.name).await?;
-        let convert_error = |error: tokio_postgres::Error| match error.as_db_error() {
-            Some(cause) if ["0A", "22", "3F", "42"].contains(&&cause.code().code()[..2]) => {
-                Error::refused(cause.message())
-            }
-            _ => redact_error(error),
-        };
-        for statement in [plan.build_insertion(&plan.table.name), plan.build_expression_check()] {
-            let result = session.client.prepare_typed(&statement, &[Type::TEXT]).await;
-            result.map_err(convert_error).add_context(|| plan.describe_table())?;
+        if prepare_statement(plan.build_insertion(&plan.table.name)).await?.params().len() > 1 {
+            return Err(Error::refused("an expression has a parameter"));
         }
+        session.execute_statements("BEGIN").await?;
+        prepare_statement(plan.build_expression_check()).await?;
+        let query = "SELECT relation::text FROM pg_locks WHERE pid = pg_backend_pid() AND locktype = 'relation'";
+        match session.query_json::<u32>(query).await?.iter().find_map(|oid| incomplete_names.get(oid)) {
+            Some(name) => Err(Error::refused(format!(
+                "an expression reads {name}, which is incomplete meanwhile, because it is unlogged or has a masked or a dropped column"
+            ))),
+            None => session.execute_statements("ROLLBACK").await,
+        }
+    };
+    for plan in plans.iter().copied() {
+        check_table(plan).await.add_context(|| plan.describe_table())?;
     }
     Ok(())
 }
@@ -123,7 +141,13 @@ async fn rewrite_table(pool: &SessionPool<'_>, plan: &TablePlan<'_>, key: &Secre
     let oids = format_oids(plan.rewritten_members.iter().copied());
     let session = open_session().await?;
     session.execute_statements(restoration).await?;
-    for member in &plan.rewritten_members {
+    for (member @ Member { name, .. }, counts) in plan.rewritten_members.iter().copied().zip(&row_counts) {
+        let count_rows = async || session.query_json::<u64>(&format!("SELECT count(*)::text FROM ONLY {name}")).await;
+        if member.is_unlogged && count_rows().await?[0] > counts.iter().sum() {
+            return Err(Error::refused(format!(
+                "masked rows would move to {name}, which is unlogged and so empty on each branch"
+            )));
+        }
         session.execute_statements(&format!("DROP TABLE {}", format_staging_name(member))).await?;
     }
     let toast_renaming = format!(

@@ -14,8 +14,10 @@ use super::{Restorer, copy, open_live_session, run_in_parallel};
 use crate::session::{Session, SqlResult};
 
 const SNAPSHOT_POLL_INTERVAL: Duration = Duration::from_millis(20);
+/// Another job can be waiting for this one.
 const LIST_SNAPSHOTS: &str = "SELECT to_json((pid, xact_start, backend_xmin)::text)::text FROM pg_stat_activity
-    WHERE backend_xmin IS NOT NULL AND datname = current_database() AND backend_type = 'client backend' AND pid <> pg_backend_pid()";
+    WHERE backend_xmin IS NOT NULL AND datname = current_database() AND backend_type = 'client backend'
+        AND application_name <> current_setting('application_name')";
 
 /// A session at the target, and one on the branch.
 pub type Worker = (Session, Session);

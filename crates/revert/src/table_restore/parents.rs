@@ -11,6 +11,13 @@ pub const BOUNDS_CONSTRAINT: &str = "branchline_restore_bounds";
 const LIST_PARENT_KEYS: &str = "SELECT json_build_array(oid::int8, format('ADD CONSTRAINT %I %s NOT VALID', conname, pg_get_constraintdef(oid)))::text
     FROM pg_constraint child WHERE conrelid = to_regclass($1) AND contype = 'f' AND conenforced
         AND NOT EXISTS (SELECT FROM pg_constraint WHERE oid = child.conparentid AND conrelid = child.conrelid)";
+/// `pg_dump` lists these only for the parent `$1`, and the table `$2` cannot be attached without them.
+const LIST_UNVALIDATED_CHECKS: &str =
+    "SELECT to_json(format('ADD CONSTRAINT %I %s', conname, pg_get_constraintdef(oid)))::text
+    FROM pg_constraint parent WHERE conrelid = to_regclass($1) AND NOT convalidated AND CASE contype
+        WHEN 'c' THEN conname NOT IN (SELECT conname FROM pg_constraint WHERE conrelid = $2::regclass)
+        WHEN 'n' THEN (SELECT attname FROM pg_attribute WHERE (attrelid, attnum) = (conrelid, conkey[1]))
+            NOT IN (SELECT attname FROM pg_attribute WHERE attrelid = $2::regclass AND attnotnull) END";
 /// Returns the topmost of the key `$1` and its ancestors that was valid.
 const INVALIDATE_KEY: &str = "WITH RECURSIVE lineage (oid, depth) AS (
         SELECT $1, 0 UNION ALL SELECT conparentid, depth + 1 FROM lineage JOIN pg_constraint USING (oid)
@@ -60,6 +67,11 @@ pub async fn prepare_attachment(session: &Session, table: &Table) -> SqlResult<V
         let statement = format!("ALTER TABLE {name} ADD CONSTRAINT {BOUNDS_CONSTRAINT} CHECK ({bounds}) NOT VALID");
         session.execute_statements(&statement).await?;
         update_checks(session, "convalidated = true", &format!("conname = '{BOUNDS_CONSTRAINT}'")).await?;
+    }
+    for addition in
+        session.query_json::<String>(LIST_UNVALIDATED_CHECKS, &[(parent, Type::TEXT), (name, Type::TEXT)]).await?
+    {
+        session.execute_statements(&format!("ALTER TABLE {name} {addition}")).await?;
     }
     for (key, addition) in session.query_json::<(Oid, String)>(LIST_PARENT_KEYS, &[(parent, Type::TEXT)]).await? {
         session.execute_statements(&format!("ALTER TABLE {name} {addition}")).await?;

@@ -9,6 +9,7 @@ use branchline_jobs::{JobContext, Snapshot};
 use branchline_postgres_format::Oid;
 use branchline_types::{Error, Result};
 use serde::Deserialize;
+use serde_json::Value;
 use tokio_postgres::types::Type;
 
 use super::archive::{Entry, parse_archive};
@@ -17,6 +18,13 @@ use super::quote_identifier;
 use super::sequences::load_sequences;
 use crate::catalog::{self, Column};
 use crate::session::{Session, SqlResult};
+
+/// The triggers of the constraints of the tables `$1` that are not simply enabled. `pg_dump` omits them.
+const LIST_TRIGGER_STATES: &str =
+    "SELECT json_build_object('table_name', tgrelid::regclass, 'constrained_table', conrelid::regclass,
+        'constraint_name', conname, 'function_oid', tgfoid, 'state', tgenabled)::text
+    FROM pg_trigger JOIN pg_constraint c ON c.oid = tgconstraint
+    WHERE tgisinternal AND tgenabled <> 'O' AND ARRAY[conrelid, confrelid] && $1::regclass[]::oid[]";
 
 /// Names are qualified and quoted.
 #[derive(Debug, Deserialize)]
@@ -41,6 +49,8 @@ pub struct Table {
     /// The columns whose values are OIDs of objects that a restore can create.
     pub object_columns: Vec<String>,
     pub inherited_columns: Vec<String>,
+    /// The constraint's name for each column.
+    pub not_null_names: HashMap<String, String>,
     pub inherited_constraints: Vec<String>,
     /// Without generated columns.
     #[serde(skip)]
@@ -84,6 +94,8 @@ pub struct Plan {
     pub sequences: Vec<StagedSequence>,
     /// The name and the lock mode of each other table that the publication alters.
     pub locks: Vec<(String, String)>,
+    /// The result of `LIST_TRIGGER_STATES`.
+    pub trigger_states: Vec<Value>,
     pub types: TypeDefinitions,
     /// Those of the objects that the drop removes.
     pub calls: ObjectCalls,
@@ -182,6 +194,7 @@ impl Plan {
         let locks = session.query_json(include_str!("locks.sql"), &[(&oids, Type::OID_ARRAY)]).await?;
         move_to_staging(&session, &tables, roots, &schema_prefix, copy_name).await?;
         let staged_names = Vec::from_iter(tables.iter().map(|table| &table.staged_name));
+        let trigger_states = session.query_json(LIST_TRIGGER_STATES, &[(&staged_names, Type::TEXT_ARRAY)]).await?;
         let types = TypeDefinitions::load(&session, &staged_names, false).await?;
         let mut calls = ObjectCalls::load(&session).await?;
         let mut sequences = Vec::new();
@@ -213,6 +226,7 @@ impl Plan {
             sequence_positions,
             sequences,
             locks,
+            trigger_states,
             types,
             calls,
             search_path,
@@ -276,7 +290,10 @@ impl Plan {
 
     /// Tells whether the tables are complete without `entry`, whose other objects may be gone or may exist again.
     pub fn is_optional(&self, entry: &Entry) -> bool {
-        !self.is_staged(entry) || entry.has_kind(&["FK CONSTRAINT", "PUBLICATION TABLE"])
+        // It only disables a trigger that a partition gets from its parent.
+        let is_trigger_state =
+            entry.has_kind(&["TRIGGER"]) && entry.definition.statements.trim_start().starts_with("ALTER TABLE");
+        !self.is_staged(entry) || entry.has_kind(&["FK CONSTRAINT", "PUBLICATION TABLE"]) || is_trigger_state
     }
 
     pub fn describe_entry(&self, entry: &Entry) -> String {

@@ -149,6 +149,15 @@ pub async fn complete_tables(session: &Session, plan: &Plan) -> SqlResult<()> {
     for entry in &plan.completion {
         session.execute_statements(&plan.build_statements(entry)).await?;
     }
+    // `pg_dump` omits a default name, which PostgreSQL avoids if a child in the schema already has it.
+    let renaming = "UPDATE pg_constraint SET conname = name FROM unnest($2, $3) names (column_name, name), pg_attribute
+        WHERE conrelid = $1::regclass AND contype = 'n' AND conname <> name AND (attrelid, attnum, attname) = (conrelid, conkey[1], column_name)";
+    for Table { staged_name, not_null_names, .. } in &plan.tables {
+        let (columns, names): (Vec<_>, Vec<_>) = not_null_names.iter().unzip();
+        let parameters =
+            [(staged_name as _, Type::TEXT), (&columns as _, Type::TEXT_ARRAY), (&names as _, Type::TEXT_ARRAY)];
+        session.client.query_typed(renaming, &parameters).await?;
+    }
     for table in plan.tables.iter().filter(|table| !table.has_other_parent) {
         restore_inheritance(session, table).await?;
     }
@@ -170,6 +179,22 @@ async fn restore_subscriptions(session: &Session, table: &Table) -> SqlResult<Ve
         }
     }
     Ok(warnings)
+}
+
+/// It skips a key that was left out, also if another one has its name.
+async fn restore_trigger_states(session: &Session, plan: &Plan) -> SqlResult<()> {
+    let query = "SELECT to_json(format('ALTER TABLE ONLY %s %s TRIGGER %I', tgrelid::regclass,
+            CASE state WHEN 'D' THEN 'DISABLE' WHEN 'R' THEN 'ENABLE REPLICA' ELSE 'ENABLE ALWAYS' END, tgname))::text
+        FROM json_to_record($1::json) states (table_name text, constrained_table text, constraint_name text, function_oid oid, state text)
+        JOIN pg_constraint c ON (conrelid, conname) = (to_regclass(constrained_table), constraint_name)
+        JOIN pg_trigger t ON (tgconstraint, tgrelid, tgfoid) = (c.oid, to_regclass(table_name), function_oid)
+        WHERE $2::regclass[]::oid[] && ARRAY[conrelid, confrelid]";
+    let names = Vec::from_iter(plan.tables.iter().map(|table| &table.staged_name));
+    for state in &plan.trigger_states {
+        let parameters = [(&state.to_string() as _, Type::TEXT), (&names as _, Type::TEXT_ARRAY)];
+        session.execute_statements(&session.query_json::<String>(query, &parameters).await?.join(";")).await?;
+    }
+    Ok(())
 }
 
 /// Adds the tables' remaining objects, and gives the tables their names. It scans no table to check a foreign key.
@@ -196,6 +221,7 @@ pub async fn publish_tables(session: &Session, plan: &Plan, timeout_millis: u32)
     let mut marker = create_dependents(session, plan).await?;
     marker.foreign_keys.extend(parent_keys);
     plan.calls.verify_new_objects(session).await?;
+    restore_trigger_states(session, plan).await?;
     for table @ Table { staged_name, .. } in &plan.tables {
         if table.has_other_parent {
             restore_inheritance(session, table).await?;

@@ -21,6 +21,9 @@ SELECT json_build_object(
         SELECT quote_ident(attname) FROM pg_attribute JOIN pg_type t ON t.oid = atttypid WHERE attrelid = c.oid
             AND ARRAY[t.oid, typelem, typbasetype] && '{regclass, regtype, regproc, regprocedure}'::regtype[]::oid[] ORDER BY attnum),
     'inherited_columns', ARRAY(SELECT attname FROM pg_attribute WHERE attrelid = c.oid AND NOT attislocal),
+    'not_null_names', (
+        SELECT coalesce(json_object_agg(attname, conname), '{}') FROM pg_constraint JOIN pg_attribute ON (attrelid, attnum) = (conrelid, conkey[1])
+        WHERE conrelid = c.oid AND contype = 'n'),
     'inherited_constraints', ARRAY(SELECT conname FROM pg_constraint WHERE conrelid = c.oid AND NOT conislocal),
     'generated_columns', ARRAY(
         SELECT quote_ident(attname) FROM pg_attribute WHERE attrelid = c.oid AND attgenerated = 's' AND NOT attisdropped ORDER BY attnum),
