@@ -94,3 +94,46 @@ def check_schema_diff_agrees_with_pg_dump(context):
         return sum(node["assignment_count"] for node in nodes if node["role"] == "compute-agent")
 
     assert_true(wait_until(lambda: count_servers() == 3, 30), "a comparison has left a server")
+
+
+OPTIONS_SCHEMA = """CREATE ROLE app; CREATE EXTENSION dblink; CREATE EXTENSION postgres_fdw;
+    CREATE SERVER archive FOREIGN DATA WRAPPER postgres_fdw; CREATE TABLE orders (id int NOT NULL, note text NOT NULL);
+    CREATE INDEX by_note ON orders (lower(note)); CREATE TABLE carts (id int); CREATE TABLE old_carts () INHERITS (carts);
+    CREATE TABLE events (day int NOT NULL) PARTITION BY LIST (day); CREATE TABLE monday PARTITION OF events (PRIMARY KEY (day)) DEFAULT;
+    ALTER TABLE ONLY events ADD PRIMARY KEY (day); CREATE TYPE span AS RANGE (SUBTYPE = text);
+    CREATE AGGREGATE total(int) (SFUNC = int4pl, STYPE = int); CREATE OPERATOR === (FUNCTION = int4eq, LEFTARG = int, RIGHTARG = int)"""
+# A statement, and a part of the name of an object that it changes.
+OPTION_CHANGES = [
+    ("ALTER ROLE ALL SET work_mem = '9MB'", "postgres"),
+    ("ALTER DATABASE template1 CONNECTION LIMIT 50", "template1"),
+    ("GRANT SET ON PARAMETER log_statement TO app", "log_statement"),
+    ("GRANT EXECUTE ON FUNCTION dblink_connect_u(text) TO app", "dblink_connect_u"),
+    ("GRANT SELECT (rolpassword) ON pg_authid TO app", "rolpassword"),
+    ("REVOKE USAGE ON TYPE carts FROM PUBLIC", "public.carts"),
+    ("ALTER SERVER archive VERSION '18'", "archive"),
+    ("ALTER INDEX by_note ALTER 1 SET STATISTICS 500", "by_note"),
+    ("ALTER TABLE orders ALTER CONSTRAINT orders_id_not_null NO INHERIT", "orders_id_not_null"),
+    ("COMMENT ON CONSTRAINT orders_note_not_null ON orders IS 'required'", "orders_note_not_null"),
+    ("ALTER TABLE old_carts NO INHERIT carts; ALTER TABLE old_carts INHERIT carts", "old_carts.id"),
+    ("ALTER INDEX events_pkey ATTACH PARTITION monday_pkey", "events_pkey"),
+    ('DROP TYPE span; CREATE TYPE span AS RANGE (SUBTYPE = text, COLLATION = "C")', "span"),
+    ("CREATE OR REPLACE AGGREGATE total(int) (SFUNC = int4pl, STYPE = int, PARALLEL = SAFE)", "total"),
+    ("ALTER OPERATOR === (int, int) SET (HASHES)", "==="),
+]
+
+
+@define_case(timeout_seconds=180)
+def check_schema_diff_reports_rare_options(context):
+    """Both branches create the same objects, with different OIDs. Trigger: only one changes them. Control: both do."""
+    cluster = context.start_cluster(*CLUSTER_FLAGS)
+    main_uri = cluster.create_database("shop")
+    cluster.require_command("branch", "create", "shop/a")
+    uri, statements = cluster.get_uri("shop/a"), [statement for statement, _ in OPTION_CHANGES]
+    run_query(uri, "CREATE TABLE work (); DROP TABLE work", OPTIONS_SCHEMA, *statements, "VACUUM (FULL, ANALYZE)")
+    run_query(main_uri, OPTIONS_SCHEMA, *([] if context.should_inject_fault else statements))
+    changes = cluster.require_command("branch", "diff", "shop/a")["changes"]
+    if not context.should_inject_fault:
+        assert_equal("changes", changes, [])
+        return
+    names = [change["name"] for change in changes if change["before"] != change["after"]]
+    assert_equal("missed", [part for _, part in OPTION_CHANGES if not any(part in name for name in names)], [])
