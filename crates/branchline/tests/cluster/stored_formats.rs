@@ -27,6 +27,11 @@ async fn data_of_204a753_opens_whole() {
     check_fixture("0.1.0-204a753").await;
 }
 
+#[tokio::test]
+async fn data_of_98a1a788_opens_whole() {
+    check_fixture("0.2.0-98a1a788").await;
+}
+
 /// Gives a new cluster the object store and the log servers' disks of `directory`, and restores etcd from them.
 async fn start_from_disks(directory: &Path) -> TestCluster {
     let cluster = TestCluster::start().await;
@@ -82,6 +87,9 @@ async fn check_fixture(release: &str) {
     }
     if directory.path().join("expected/moved-restored").exists() {
         check_moved_database(&cluster, read_expected).await;
+    }
+    if directory.path().join("expected/depot-main").exists() {
+        check_depot(&cluster, read_expected).await;
     }
 
     // Compaction merges the release's layers with new ones.
@@ -142,6 +150,23 @@ async fn check_moved_database(cluster: &TestCluster, read_expected: impl Fn(&str
     assert!(message.contains("moved/main") && message.contains("moved/restored"), "{message}");
     cluster.run_json(&["branch", "create", "moved/before", "--from=moved/main", "--before-xid", &xid]).await;
     assert_eq!(cluster.run_sql("moved/before", query).await, read_expected("moved-shared"));
+}
+
+async fn check_depot(cluster: &TestCluster, read_expected: impl Fn(&str) -> String) {
+    let query = read_expected("depot-query.sql");
+    assert_eq!(cluster.run_sql("depot", &query).await, read_expected("depot-main"));
+    let reports = cluster.run_command(&["psql", "depot", "--endpoint", "reports", "--", "-XqAt", "-c", &query]).await;
+    assert_eq!(reports.stdout.trim(), read_expected("depot-main"), "{}", reports.stderr);
+    assert_eq!(cluster.run_sql("depot/test", &query).await, read_expected("depot-masked"));
+    // This cluster has another `cluster_secret`, so a refresh gives other hashes.
+    cluster.run_json(&["template", "refresh", "depot/masked"]).await;
+    cluster.run_json(&["branch", "reset", "depot/test"]).await;
+    let masked_query = "SELECT count(*) FROM customers WHERE email NOT LIKE '%@EXAMPLE.COM'";
+    assert_eq!(cluster.run_sql("depot/test", masked_query).await, "100");
+
+    let xid = read_expected("depot-reverted-xid");
+    cluster.run_json(&["branch", "create", "depot/before", "--before-xid", &xid]).await;
+    assert_eq!(cluster.run_sql("depot/before", &query).await, read_expected("depot-main"));
 }
 
 /// A later release may add fields.
