@@ -13,7 +13,7 @@ use std::ops::RangeInclusive;
 use branchline_page_protocol::SLRU_KEY_KIND;
 use branchline_page_store::{KeyRange, Materializer};
 use branchline_postgres_format::{DatabaseDirectory, Page};
-use branchline_types::{Error, Key, KeyKind, Lsn, PAGE_SIZE, RelationFork, Result, ShardFilter};
+use branchline_types::{Error, Fork, Key, KeyKind, Lsn, PAGE_SIZE, RelationFork, RelationId, Result, ShardFilter};
 
 use crate::state::slru_patch;
 
@@ -49,6 +49,11 @@ const fn get_history_range(relation: u32) -> KeyRange {
 
 pub fn get_fork_range(file: RelationFork, first_block: u32) -> RangeInclusive<Key> {
     Key::for_page(file, first_block)..=Key::for_page(file, u32::MAX)
+}
+
+pub fn get_relation_range(relation: RelationId) -> RangeInclusive<Key> {
+    let first = Key::for_page(RelationFork { relation, fork: Fork::Main }, 0);
+    first..=Key { fork: u8::MAX, block: u32::MAX, ..first }
 }
 
 pub fn get_directory_range(DatabaseDirectory { tablespace, database }: DatabaseDirectory) -> RangeInclusive<Key> {

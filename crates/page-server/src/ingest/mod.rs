@@ -1,6 +1,6 @@
 //! Turning one shard's records of one branch into page store writes.
 //!
-//! The result is a deterministic function of the records, so ingest can resume from any published manifest, on any
+//! The readable values are a deterministic function of the records, so ingest can resume from any published manifest, on any
 //! server, and a record takes effect whole or not at all.
 
 mod cluster;
@@ -14,13 +14,14 @@ pub mod task;
 #[cfg(test)]
 mod tests;
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use branchline_log::ShardRecord;
 use branchline_page_store::{Branch, WriteBatch};
 use branchline_postgres_format::{Event, Record, RecordHeader, SegmentSize};
 use branchline_redo::{RecordSplitter, is_database_row_update};
-use branchline_types::{Lsn, PAGE_SIZE, Result, ResultExt, ShardFilter};
+use branchline_types::{Lsn, PAGE_SIZE, RelationId, Result, ResultExt, ShardFilter};
 
 use self::cluster::ClusterIngester;
 pub use self::database_drop::list_restored_pages;
@@ -40,6 +41,8 @@ pub struct Ingester {
     last_lsn: Lsn,
     splitter: RecordSplitter,
     relations: VersionedDocument<Relations>,
+    /// The live relations whose records have all passed this ingester, and so this filter.
+    created_relations: BTreeSet<RelationId>,
     commands: VersionedDocument<DatabaseCommands>,
     /// Present on the first shard.
     cluster: Option<ClusterIngester>,
@@ -78,9 +81,21 @@ impl Ingester {
             VersionedDocument::load_document(&branch, last_lsn),
             load_cluster
         )?;
-        let (batch, splitter) = Default::default();
+        let (batch, splitter, created_relations) = Default::default();
         let state_copies = (coverage.is_none() && !branch.is_replica()).then(|| StateCopies::new(last_lsn));
-        Ok(Self { branch, filter, batch, last_lsn, splitter, relations, commands, cluster, coverage, state_copies })
+        Ok(Self {
+            branch,
+            filter,
+            batch,
+            last_lsn,
+            splitter,
+            relations,
+            created_relations,
+            commands,
+            cluster,
+            coverage,
+            state_copies,
+        })
     }
 
     pub fn get_last_lsn(&self) -> Lsn {

@@ -1,19 +1,19 @@
 //! Changes of relation pages, fork sizes and database directories. Every shard applies them to its own pages.
 
-use branchline_page_store::{ReadClass, ValueKind};
+use branchline_page_store::{KeyRange, ReadClass, ValueKind};
 use branchline_postgres_format::{DatabaseDirectory, Event, Record, Truncation};
 use branchline_redo::ChangeKind;
 use branchline_types::{Error, Fork, Key, Lsn, RelationFork, RelationId, Result};
 
 use super::Ingester;
-use crate::keys::{get_directory_range, get_fork_range};
+use crate::keys::{get_directory_range, get_fork_range, get_relation_range};
 use crate::state::relations::RelationChange;
 
 const COPY_BATCH_PAGES: usize = 2048;
 
 impl Ingester {
     pub(super) fn apply_page_changes(&mut self, record: &Record) -> Result<()> {
-        let Self { splitter, filter, relations, batch, coverage, .. } = self;
+        let Self { splitter, filter, relations, created_relations, batch, coverage, .. } = self;
         splitter.split_record(
             record,
             |key| filter.contains_page(key),
@@ -25,12 +25,14 @@ impl Ingester {
                 if relations.get_size(file).is_none_or(|block_count| block_count < min_block_count) {
                     // The server logs a free-space page when it writes it, which can follow the commit of a drop.
                     let main_file = RelationFork { fork: Fork::Main, ..file };
-                    if !change.extends_fork
-                        || (file.fork == Fork::FreeSpaceMap && relations.get_size(main_file).is_none())
-                    {
+                    if file.fork == Fork::FreeSpaceMap && relations.get_size(main_file).is_none() {
                         return Ok(());
                     }
-                    relations.record_change(RelationChange::SetSize(file, min_block_count));
+                    if change.extends_fork {
+                        relations.record_change(RelationChange::SetSize(file, min_block_count));
+                    } else if coverage.is_some() || created_relations.contains(&file.relation) {
+                        return Ok(());
+                    }
                 }
                 let kind = match change.kind {
                     ChangeKind::Image => ValueKind::Image,
@@ -51,6 +53,7 @@ impl Ingester {
         match *event {
             Event::CreateFork(file) if self.relations.get_size(file).is_none() => {
                 self.relations.record_change(RelationChange::SetSize(file, 0));
+                self.created_relations.extend((file.fork == Fork::Main).then_some(file.relation));
             }
             Event::TruncateRelation(ref truncation) => self.truncate_relation(truncation, lsn),
             Event::Completion(ref completion) => {
@@ -77,12 +80,17 @@ impl Ingester {
         }
     }
 
+    /// Tells whether the counts of `relation` exceed every block that the shard stores. A partial store has no filter.
+    fn has_exact_counts(&self, relation: RelationId) -> bool {
+        self.coverage.is_some() || self.created_relations.contains(&relation)
+    }
+
     fn truncate_relation(&mut self, truncation: &Truncation, lsn: Lsn) {
         for fork in Fork::ALL {
             let file = RelationFork { relation: truncation.relation, fork };
             let Some(block_limit) = truncation.get_block_limit(fork) else { continue };
             let is_shortened = self.relations.get_size(file).is_some_and(|block_count| block_count > block_limit);
-            if is_shortened {
+            if is_shortened || !self.has_exact_counts(file.relation) {
                 self.batch.delete_range(get_fork_range(file, block_limit), lsn);
             }
             // The main fork now has exactly this size, but the limit of another fork is only an upper bound.
@@ -93,16 +101,25 @@ impl Ingester {
     }
 
     fn drop_relation(&mut self, relation: RelationId, lsn: Lsn) {
+        let mut may_have_pages = !self.has_exact_counts(relation);
         for file in Fork::ALL.map(|fork| RelationFork { relation, fork }) {
             let Some(block_count) = self.relations.get_size(file) else { continue };
-            if block_count > 0 {
-                self.batch.delete_range(get_fork_range(file, 0), lsn);
-            }
+            may_have_pages |= block_count > 0;
             self.relations.record_change(RelationChange::DropFork(file));
         }
+        if may_have_pages {
+            self.batch.delete_range(get_relation_range(relation), lsn);
+        }
+        self.created_relations.remove(&relation);
+    }
+
+    /// Must run when the relations of `directory` are removed or replaced.
+    fn forget_created_relations(&mut self, DatabaseDirectory { tablespace, database }: DatabaseDirectory) {
+        self.created_relations.retain(|relation| (relation.tablespace, relation.database) != (tablespace, database));
     }
 
     pub(super) fn drop_directory(&mut self, directory: DatabaseDirectory, lsn: Lsn) {
+        self.forget_created_relations(directory);
         self.batch.delete_range(get_directory_range(directory), lsn);
         self.relations.record_change(RelationChange::DropDirectory(directory));
         if let Some(cluster) = &mut self.cluster {
@@ -118,6 +135,7 @@ impl Ingester {
         target: DatabaseDirectory,
         lsn: Lsn,
     ) -> Result<()> {
+        self.forget_created_relations(target);
         if let Some(coverage) = &self.coverage {
             // The copies are seeded like any other pages, if they become hot.
             coverage.remove_range(get_directory_range(target));
@@ -129,12 +147,16 @@ impl Ingester {
             return Err(Error::unavailable(format!("a replica gets the copy of {source} from the owner's manifest")));
         }
         self.write_batch()?;
+        let (first, last) = get_directory_range(source).into_inner();
+        let last_blocks = self.branch.find_last_blocks(KeyRange { first, last }, self.last_lsn).await?;
         let load = self.branch.begin_bulk_load(lsn);
         if self.relations.has_directory(target) {
             load.delete_range(get_directory_range(target));
         }
         let mut writer = load.create_writer();
-        let mut source_keys = self.relations.iterate_pages(source).filter(|key| self.filter.contains_page(key));
+        let mut source_keys = (last_blocks.into_iter())
+            .flat_map(|(first_key, last_block)| (0..=last_block).map(move |block| Key { block, ..first_key }))
+            .filter(|key| self.filter.contains_page(key));
         loop {
             let keys: Vec<_> = source_keys.by_ref().take(COPY_BATCH_PAGES).collect();
             if keys.is_empty() {

@@ -20,8 +20,10 @@ pub struct Invalidation {
 
 #[derive(Default, Serialize, Deserialize)]
 pub struct Relations {
-    /// Block counts by relation number and fork. A count exceeds every block number that this shard stores, and the
-    /// maximum over all shards is the fork's size.
+    /// Block counts by relation number and fork. The maximum over all shards is the fork's size.
+    ///
+    /// One shard's count is no bound of its stored blocks. Both halves of a split inherit the counts, and record no block below
+    /// them. If a half then ingests earlier WAL again, its narrower filter gives it lower counts, or none.
     directories: BTreeMap<DatabaseDirectory, BTreeMap<(u32, Fork), u32>>,
     /// Directories that are removed when the transaction ends.
     pub pending_drops: BTreeMap<DatabaseDirectory, Xid>,
@@ -107,15 +109,6 @@ impl Relations {
 
     pub fn iterate_directories(&self) -> impl Iterator<Item = DatabaseDirectory> {
         self.directories.keys().copied()
-    }
-
-    /// Covers every page of `directory` that this shard stores.
-    pub fn iterate_pages(&self, directory: DatabaseDirectory) -> impl Iterator<Item = Key> + Send {
-        let DatabaseDirectory { tablespace, database } = directory;
-        self.directories.get(&directory).into_iter().flatten().flat_map(move |(&(number, fork), &block_count)| {
-            let file = RelationFork { relation: RelationId { tablespace, database, number }, fork };
-            (0..block_count).map(move |block| Key::for_page(file, block))
-        })
     }
 
     pub fn list_forks(&self) -> Vec<DirectoryListing> {

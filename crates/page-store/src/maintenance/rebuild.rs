@@ -29,6 +29,11 @@ impl RebuildScope {
         range.is_some_and(|range| range.contains_key(key)) || (self.is_input_key)(key)
     }
 
+    /// `is_input_key` must have one result for all of `keys`.
+    pub fn contains_range(&self, keys: KeyRange) -> bool {
+        self.key_ranges.iter().any(|range| range.contains_range(keys)) || (self.is_input_key)(&keys.first)
+    }
+
     /// Returns the LSN at which to read `run`. A borrowed run of undamaged keys can continue after `start_lsn`.
     pub fn limit_lsn(&self, run: &Run, lsn: Lsn) -> Result<Lsn> {
         let (run, start_lsn) = (&run.descriptor, self.start_lsn);

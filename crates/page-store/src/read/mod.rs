@@ -5,6 +5,7 @@ mod ancestor_summary;
 mod attempt;
 mod fetches;
 mod readahead;
+mod stored_keys;
 mod value_cache;
 
 use std::sync::Arc;
