@@ -63,6 +63,8 @@ pub struct RequestTracker {
     is_in_transaction: bool,
     /// The oldest pending batch has a response that only its execution can give.
     has_executed: bool,
+    /// A statement of the oldest pending batch has returned, with or without an error. It can have committed.
+    has_finished_statement: bool,
     /// The end of the last answered batch in the client's stream.
     answered_position: u64,
     pub unnamed_statement: UnnamedStatement,
@@ -94,11 +96,11 @@ impl RequestTracker {
         !self.pending.is_empty() || !self.is_between_batches()
     }
 
-    /// Tells whether an unanswered request can have committed, or can do so without further input.
+    /// Tells whether a batch without its `ReadyForQuery` can have committed, or can do so without further input.
     pub fn may_commit(&self) -> bool {
         let may_execute =
             |request: &PendingRequest| *request == PendingRequest::Execute || request.get_batch_end().is_some();
-        !self.is_copying_in && self.pending.iter().any(may_execute)
+        self.has_finished_statement || (!self.is_copying_in && self.pending.iter().any(may_execute))
     }
 
     /// Tells whether the backend will end a pending batch without further input.
@@ -221,7 +223,7 @@ impl RequestTracker {
         self.answered_position = position;
         self.is_in_transaction = is_in_transaction;
         (self.is_batch_open, self.is_skipping_to_sync) = (false, false);
-        (self.has_executed, self.has_suspended_portal) = (false, false);
+        (self.has_executed, self.has_finished_statement, self.has_suspended_portal) = (false, false, false);
         self.has_replaced_unnamed = false;
         self.may_answer_dropped_sync = false;
     }
@@ -237,6 +239,7 @@ impl RequestTracker {
             self.unnamed_statement.clear();
         }
         self.pending_definitions.clear();
+        self.has_finished_statement = false;
         self.pending.drain(..).filter(|request| request.get_batch_end().is_some()).count()
     }
 
@@ -284,6 +287,10 @@ impl RequestTracker {
     pub fn record_response(&mut self, message: MessageView<'_>) {
         use response::*;
         let is_describing_unnamed = self.pending.front() == Some(&PendingRequest::UnnamedDescribe);
+        self.has_finished_statement |= message.tag == COMMAND_COMPLETE
+            || (matches!(message.tag, PORTAL_SUSPENDED | ERROR)
+                && !(self.is_copying_in || self.is_in_transaction)
+                && self.pending.front() == Some(&PendingRequest::Execute));
         match message.tag {
             DATA_ROW => self.has_executed = true,
             PARSE_COMPLETE | BIND_COMPLETE | CLOSE_COMPLETE | NO_DATA => self.complete_extended(),
@@ -304,7 +311,7 @@ impl RequestTracker {
             READY_FOR_QUERY => {
                 self.complete_batch();
                 self.is_in_transaction = message.body != b"I";
-                (self.has_executed, self.has_replaced_unnamed) = (false, false);
+                (self.has_executed, self.has_finished_statement, self.has_replaced_unnamed) = (false, false, false);
             }
             ERROR => self.record_error(),
             COPY_IN => self.start_copy(),
@@ -480,6 +487,21 @@ mod tests {
         for (script, may_commit) in
             [(">Q", true), (">PBE", true), (">PBES <12C", true), (">PB", false), (">Q <G", false), (">Q <CZ", false)]
         {
+            assert_eq!(run_script(script).may_commit(), may_commit, "{script}");
+        }
+    }
+
+    #[test]
+    fn finished_statement_of_open_batch_may_have_committed() {
+        for (script, may_commit) in [
+            (">PBEH <12C", true),
+            (">PBEH <12E", true),
+            (">PBEH <12Ds", true),
+            (">Q <CCG", true),
+            (">PBEH <1E", false),
+            (">Q <Cz >PBEH <12Ds", false),
+            (">PBEH <12C >S <Z >PBH <12", false),
+        ] {
             assert_eq!(run_script(script).may_commit(), may_commit, "{script}");
         }
     }

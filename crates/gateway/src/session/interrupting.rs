@@ -92,7 +92,8 @@ impl Session<'_> {
             // No `Sync` need follow these, so the client could wait for ever.
             let next_tag = self.relay.client.peek_message()?.map(|message| message.tag);
             if matches!(next_tag, Some(request::QUERY | request::FUNCTION_CALL)) {
-                return Err(self.build_move_error("a forced swap has rolled back its open batch"));
+                self.relay.ended_batch = Some(EndedBatch::Interrupted(error));
+                return Err(self.build_move_error("a forced swap has interrupted its open batch"));
             }
             self.relay.send_error(&error).await?;
         }

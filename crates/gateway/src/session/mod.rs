@@ -26,7 +26,7 @@ use crate::drain::build_eviction_error;
 use crate::peer::split_message;
 use crate::protocol::{Messages, SqlError, SqlResult, request, sqlstate};
 use crate::registry::SessionHandle;
-use crate::relay::{Relay, RelayExit, RelayMode, build_refusal_error};
+use crate::relay::{EndedBatch, Relay, RelayExit, RelayMode, build_refusal_error};
 
 /// How long a server that another has replaced can still deliver responses. It may be hung.
 const REPLACED_SERVER_TIMEOUT: Duration = Duration::from_secs(1);
@@ -109,7 +109,9 @@ impl<'a> Session<'a> {
             self.handle.progress.lock().has_failed = true;
             let tracker = &self.relay.tracker;
             let is_replicating = self.handle.is_replication && tracker.is_copying_out();
-            let is_unknown = tracker.may_commit() && !is_replicating;
+            let has_unreported_outcome = matches!(&self.relay.ended_batch,
+                Some(EndedBatch::Interrupted(error)) if error.has_code(sqlstate::TRANSACTION_RESOLUTION_UNKNOWN));
+            let is_unknown = (tracker.may_commit() && !is_replicating) || has_unreported_outcome;
             if is_unknown && !error.has_code(sqlstate::TRANSACTION_RESOLUTION_UNKNOWN) {
                 return SqlError::create_unknown_outcome(error);
             }
