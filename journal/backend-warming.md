@@ -1,6 +1,6 @@
 # Warming spare backends
 
-Functions are no longer warmed (bug-202-warming-settings.md), and statements only [with a check](#planning-ahead-again). The rest still applies.
+Functions are no longer warmed (bug-202-warming-settings.md), and the plans of statements are discarded (bug-warmed-analysis.md). The rest still applies.
 
 ## Problem
 

@@ -203,7 +203,6 @@ pub unsafe fn wrap_utility_statement(statement: *mut sys::Node, command: &[u8], 
         return restore_state();
     }
     transaction::record_command(command);
-    warming::observe_command(command);
     if matches!(command, b"LISTEN" | b"UNLISTEN" | b"DISCARD ALL") {
         channels::record_change();
     }

@@ -11,7 +11,6 @@ use branchline_session_protocol::{
     encode_forced_rollback_error, encode_message,
 };
 
-use super::settings::hash_settings;
 use super::{collect_changes, cursors, is_running_query, statements, type_names};
 use crate::errors::{ADMIN_SHUTDOWN, SERIALIZATION_FAILURE, has_field, raise_error};
 use crate::outcome;
@@ -21,8 +20,6 @@ use crate::reply_filter::{ERROR_RESPONSE, READY_FOR_QUERY, replace_put_message};
 const PARSE_COMPLETE: u8 = b'1';
 const CLOSE_COMPLETE: u8 = b'3';
 const COMMAND_COMPLETE: u8 = b'C';
-/// The last responses to `Parse`, `Bind`, `Describe`, `Execute`, a query and a failed request.
-const REQUEST_END_TAGS: &[u8] = b"12TnCsZ";
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum OutputState {
@@ -69,9 +66,6 @@ fn send_message(tag: u8, body: &[u8]) -> c_int {
 unsafe extern "C" fn put_message(tag: c_char, body: *const c_char, length: usize) -> c_int {
     // SAFETY: PostgreSQL passes a null pointer only for an empty body.
     let body = if length == 0 { &[] } else { unsafe { std::slice::from_raw_parts(body.cast(), length) } };
-    if REQUEST_END_TAGS.contains(&(tag as u8)) {
-        crate::warming::check_unused_plans(hash_settings);
-    }
     match tag as u8 {
         PARSE_COMPLETE | CLOSE_COMPLETE => statements::record_request_end(),
         // The same request can open another transaction.
@@ -112,7 +106,7 @@ fn send_report(status: &[u8]) {
     if status == b"I" {
         STATE.set(OutputState::Normal);
         super::locks::disable_idle_timeout_of_holder();
-        crate::warming::run_requested_warming(hash_settings);
+        crate::warming::run_requested_warming();
     }
     if let Some(announcement) = crate::socket_loan::open_borrower() {
         send_message(branchline_socket_loan::ANNOUNCEMENT_TAG, &encode_message(&announcement));

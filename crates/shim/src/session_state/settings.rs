@@ -2,10 +2,10 @@
 
 use std::ffi::{CStr, CString, c_int};
 use std::ops::RangeInclusive;
+use std::ptr;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicPtr, AtomicUsize};
 use std::sync::{Mutex, OnceLock};
-use std::{ptr, slice};
 
 use branchline_session_protocol::{Setting, StateChange, UncommittedSetting};
 
@@ -133,29 +133,6 @@ unsafe fn read_setting(setting: *mut config_generic) -> Option<Setting> {
 
 pub fn list_session_settings() -> Vec<Setting> {
     list_settings(sys::PGC_S_SESSION..=sys::PGC_S_SESSION)
-}
-
-/// Covers every source but the server's configuration, which only a reload changes.
-pub fn hash_settings() -> u64 {
-    let mut hash = 0_u64;
-    // SAFETY: the setting is live. Every type's structure has the pointer to its variable at the same offset.
-    visit_settings(sys::PGC_S_GLOBAL..=sys::PGC_S_SESSION, |setting| unsafe {
-        let name = CStr::from_ptr(config_generic::name.read_value(setting));
-        // Each promotion changes the first.
-        if name == c"in_hot_standby" || EXCLUDED_NAMES.contains(&name) {
-            return;
-        }
-        let variable = sys::config_real::variable.read_value(setting.cast());
-        let value = match config_generic::vartype.read_value(setting) {
-            sys::PGC_STRING => borrow_text(*variable.cast()),
-            sys::PGC_BOOL => slice::from_raw_parts(variable.cast(), size_of::<bool>()),
-            sys::PGC_REAL => slice::from_raw_parts(variable.cast(), size_of::<f64>()),
-            _ => slice::from_raw_parts(variable.cast(), size_of::<c_int>()),
-        };
-        // A restoration changes the order of the list.
-        hash = hash.wrapping_add(crate::warming::compute_hash((name, value)));
-    });
-    hash
 }
 
 /// Returns the session's settings as a rollback would leave them, or `None` if the open transaction has replaced the

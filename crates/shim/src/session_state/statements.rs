@@ -83,7 +83,6 @@ pub fn record_changes() {
         let is_removed = |name: &&CString| unsafe { sys::FetchPreparedStatement(name.as_ptr(), false) }.is_null();
         let names: Vec<_> = known.byte_counts.keys().filter(is_removed).cloned().collect();
         names.iter().for_each(|name| known.remove_statement(name));
-        crate::warming::remove_dropped_plans();
     } else if statement_count > known.byte_counts.len() {
         let mut entries = STATEMENTS.list_entries::<sys::PreparedStatement>();
         // SAFETY: an entry is live, and starts with its name.

@@ -4,7 +4,7 @@
 //! runs no statement and no function of a user, and whatever fails only stays cold.
 //!
 //! The analysis of a user's text depends on the role and the settings, and a transaction or a calling function can set its
-//! own. So only `statements` analyzes any, and it checks both before the first use.
+//! own. So only `statements` analyzes any, and it discards the result.
 
 #![allow(unsafe_code)]
 
@@ -26,7 +26,6 @@ use std::sync::atomic::Ordering::Relaxed;
 use branchline_session_protocol::{CacheProfile, StateChange, decode_message, encode_message};
 
 pub use self::catalogs::locate_catalog_caches;
-pub use self::statements::{check_unused_plans, observe_command, remove_dropped_plans};
 pub use self::status_files::load_status_files;
 use self::steps::StepRunner;
 
@@ -68,7 +67,7 @@ pub fn request_warming(profile: &[u8]) {
 }
 
 /// No transaction may be open.
-pub fn run_requested_warming(hash_settings: statements::HashSettings) {
+pub fn run_requested_warming() {
     let Some(profile) = PENDING_PROFILE.lock().expect("a panic aborts").take() else { return };
     let runner = StepRunner::start();
     catalogs::load_entries(&runner, &profile.catalog_entries);
@@ -78,7 +77,7 @@ pub fn run_requested_warming(hash_settings: statements::HashSettings) {
         foreign_keys::prepare_checks(&runner, &triggers);
     }
     plans::restore_plans(&runner, &profile.plan_histories);
-    statements::plan_statements(&runner, &profile.plan_histories, hash_settings);
+    statements::plan_statements(&runner, &profile.plan_histories);
     // The first checksum detects the processor's features, which is slow in a virtual machine.
     std::hint::black_box(branchline_postgres_format::compute_crc32c(&[0; branchline_types::PAGE_SIZE]));
     memory::populate_page_tables(&runner);

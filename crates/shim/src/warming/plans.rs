@@ -64,11 +64,7 @@ impl PlanSource {
         unsafe { field.read_value(self.0) }
     }
 
-    pub fn get_address(self) -> usize {
-        self.0.addr()
-    }
-
-    pub fn count_uses(self) -> i64 {
+    fn count_uses(self) -> i64 {
         self.read_field(CachedPlanSource::num_custom_plans) + self.read_field(CachedPlanSource::num_generic_plans)
     }
 
@@ -85,19 +81,10 @@ impl PlanSource {
         self.read_field(CachedPlanSource::fixed_result)
     }
 
-    /// `Bind` converts the parameters before it gets the plan, and a user's type can change a setting then.
     pub fn can_plan_ahead(self) -> bool {
         let tree = self.read_field(CachedPlanSource::raw_parse_tree);
-        let mut indexes = 0..self.read_field(CachedPlanSource::num_params) as usize;
-        // SAFETY: the source owns its parse tree, and an array of `num_params` types.
-        self.is_prepared_statement()
-            && !tree.is_null()
-            && unsafe {
-                sys::stmt_requires_parse_analysis(tree)
-                    && indexes.all(|index| {
-                        *self.read_field(CachedPlanSource::param_types).add(index) < sys::FirstNormalObjectId
-                    })
-            }
+        // SAFETY: the source owns its parse tree.
+        self.is_prepared_statement() && !tree.is_null() && unsafe { sys::stmt_requires_parse_analysis(tree) }
     }
 
     /// The next use analyzes and plans the statement again.
