@@ -57,6 +57,11 @@ impl SessionRoute {
         Self { route, member: Some(Arc::default()) }
     }
 
+    /// The workers of `pg_dump --jobs` import their leader's snapshot, so they need its server.
+    pub fn record_application(&self, application_name: &str) {
+        self.update_member(|member| member.shares_snapshots = application_name == "pg_dump");
+    }
+
     pub fn create_for_primary(route: Route) -> Self {
         Self { route, member: None }
     }

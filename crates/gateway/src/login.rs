@@ -156,6 +156,7 @@ impl Gateway {
             true => SessionRoute::create_for_primary(route),
             false => SessionRoute::create_balanced(route),
         };
+        route.record_application(&get_parameter(&parameters, "application_name").unwrap_or_default());
         let early_backend = self.start_early_backend(&route, &parameters);
         let Some(keys) = self.authenticate_client(&mut relay.client, &route, &parameters, binding).await? else {
             self.metrics.authentication_failures.inc();

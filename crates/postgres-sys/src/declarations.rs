@@ -43,6 +43,7 @@ declare_postgres_interface! {
         TimestampTz = i64;
         TransactionId = u32;
         TransactionStmtKind = c_uint;
+        VariableSetKind = c_uint;
         XLTW_Oper = c_uint;
         XLogRecPtr = u64;
         XactEvent = c_uint;
@@ -211,7 +212,9 @@ declare_postgres_interface! {
         HASH_ENTER: HASHACTION;
         HASH_REMOVE: HASHACTION;
         HEAP_TABLE_AM_OID: Oid;
+        HEAP_XMIN_FROZEN: uint16;
         IDLE_SESSION_TIMEOUT: TimeoutId;
+        INDEXRELID: c_int;
         INDEX_ATTR_BITMAP_KEY: c_uint;
         INT4OID: Oid;
         InheritsRelationId: Oid;
@@ -261,6 +264,7 @@ declare_postgres_interface! {
         PGC_S_GLOBAL: GucSource;
         PGC_S_OVERRIDE: GucSource;
         PGC_S_SESSION: GucSource;
+        PGC_USERSET: GucContext;
         PG_WAIT_LOCK: u32;
         PROCESS_UTILITY_SUBCOMMAND: ProcessUtilityContext;
         PROCOID: c_int;
@@ -309,11 +313,15 @@ declare_postgres_interface! {
         TYPENAMENSP: c_int;
         TYPEOID: c_int;
         T_AlterTableStmt: c_uint;
+        T_BitmapIndexScan: NodeTag;
         T_CopyStmt: NodeTag;
         T_CustomScan: c_uint;
         T_ErrorSaveContext: NodeTag;
+        T_IndexScan: NodeTag;
         T_ReturnSetInfo: NodeTag;
         T_TriggerData: NodeTag;
+        T_VariableSetStmt: NodeTag;
+        VAR_SET_MULTI: VariableSetKind;
         VISIBILITYMAP_ALL_VISIBLE: u8;
         WAIT_EVENT_ARCHIVER_MAIN: u32;
         WAIT_EVENT_CLIENT_READ: u32;
@@ -354,6 +362,7 @@ declare_postgres_interface! {
         CLASS_FILE_NUMBER_OFFSET = "offsetof(FormData_pg_class, relfilenode)";
         COMPACT_ATTRIBUTES_OFFSET = "offsetof(TupleDescData, compact_attrs)";
         COMPACT_ATTRIBUTE_SIZE = "sizeof(CompactAttribute)";
+        CONSTANT_STRING_OFFSET = "offsetof(A_Const, val.sval.sval)";
         CONTEXT_CALLBACK_SIZE = "sizeof(MemoryContextCallback)";
         CURRENT_POSITION_OFFSET = "offsetof(BTScanOpaqueData, currPos)";
         ERROR_SAVE_CONTEXT_SIZE = "sizeof(ErrorSaveContext)";
@@ -435,6 +444,7 @@ declare_postgres_interface! {
         WORKER_NAME_OFFSET = "offsetof(BackgroundWorker, bgw_name)";
         XID_GEN_LOCK_INDEX = "(LWLockPadded *) XidGenLock - MainLWLockArray";
         XMAX_OFFSET = "offsetof(HeapTupleHeaderData, t_choice.t_heap.t_xmax)";
+        XMIN_OFFSET = "offsetof(HeapTupleHeaderData, t_choice.t_heap.t_xmin)";
     }
 
     structures {
@@ -454,6 +464,7 @@ declare_postgres_interface! {
         }
         BTStackData { bts_blkno: BlockNumber }
         BackgroundWorker { bgw_flags: c_int, bgw_restart_time: c_int, bgw_notify_pid: c_int }
+        BitmapIndexScan { indexid: Oid }
         Bitmapset {}
         BlockIdData { bi_hi: uint16, bi_lo: uint16 }
         BufferAccessStrategyData {}
@@ -487,7 +498,8 @@ declare_postgres_interface! {
         FmgrInfo { fn_addr: PGFunction, fn_oid: Oid }
         FormData_pg_class { oid: Oid, relnamespace: Oid, relpersistence: c_char, relkind: c_char }
         FormData_pg_index {
-            indexrelid: Oid, indrelid: Oid, indnatts: short, indnkeyatts: short, indisunique: bool, indisvalid: bool
+            indexrelid: Oid, indrelid: Oid, indnatts: short, indnkeyatts: short, indisunique: bool, indisvalid: bool,
+            indisready: bool
         }
         FunctionCallInfoBaseData { flinfo: *mut FmgrInfo, context: *mut Node, resultinfo: *mut Node, nargs: short }
         GucStack {}
@@ -496,8 +508,10 @@ declare_postgres_interface! {
         HTAB {}
         HbaLine {}
         HeapTupleData {}
-        HeapTupleHeaderData {}
+        HeapTupleHeaderData { t_infomask: uint16 }
         IndexAmRoutine { amgettuple: amgettuple_function, amendscan: amendscan_function }
+        IndexOptInfo { indexoid: Oid }
+        IndexScan { indexid: Oid }
         IndexScanDescData {
             heapRelation: *mut RelationData, indexRelation: *mut RelationData, xs_want_itup: bool,
             ignore_killed_tuples: bool, opaque: *mut c_void, parallel_scan: *mut ParallelIndexScanDescData
@@ -540,10 +554,12 @@ declare_postgres_interface! {
             next: *mut PgStat_TableXactStatus
         }
         Plan {}
+        PlanState { plan: *mut Plan }
         PlannedStmt {
             jitFlags: c_int, planTree: *mut Plan, utilityStmt: *mut Node, stmt_location: c_int,
             stmt_len: c_int, rtable: *mut List, hasModifyingCTE: bool
         }
+        PlannerInfo {}
         Port {
             sock: c_int, remote_host: *mut c_char, remote_port: *mut c_char, database_name: *mut c_char,
             user_name: *mut c_char, cmdline_options: *mut c_char, guc_options: *mut List, application_name: *mut c_char,
@@ -555,13 +571,17 @@ declare_postgres_interface! {
         PublicationDesc {}
         Query {}
         QueryCompletion {}
-        QueryDesc { operation: CmdType, sourceText: *const c_char, plannedstmt: *mut PlannedStmt, estate: *mut EState }
+        QueryDesc {
+            operation: CmdType, sourceText: *const c_char, plannedstmt: *mut PlannedStmt, estate: *mut EState,
+            planstate: *mut PlanState
+        }
         QueryEnvironment {}
         RangeTblEntry { relkind: c_char }
         RangeVar {}
         RawStmt { stmt: *mut Node, stmt_location: c_int }
         RelFileLocator { spcOid: Oid, dbOid: Oid, relNumber: Oid }
         RelationData { rd_id: Oid, rd_rel: *mut FormData_pg_class }
+        RelOptInfo { indexlist: *mut List }
         ReplicationSlot { effective_xmin: TransactionId, effective_catalog_xmin: TransactionId }
         ReplicationSlotCtlData {}
         ReplicationSlotPersistentData {
@@ -594,7 +614,7 @@ declare_postgres_interface! {
         TupleDescData { natts: c_int }
         TupleTableSlot { tts_nvalid: AttrNumber, tts_isnull: *mut bool }
         TypeCacheEntry { type_id: Oid, btree_opf: Oid, hash_opf: Oid }
-        VariableSetStmt { name: *mut c_char }
+        VariableSetStmt { kind: VariableSetKind, name: *mut c_char, args: *mut List }
         WalUsage { wal_bytes: u64 }
         config_generic {
             name: *const c_char, flags: c_int, source: GucSource, reset_source: GucSource, vartype: c_uint,
@@ -640,6 +660,7 @@ declare_postgres_interface! {
         fn amgettuple_function(scan: *mut IndexScanDescData, direction: ScanDirection) -> bool;
         fn emit_log_hook_type(error: *mut ErrorData);
         fn fmgr_hook_type(event: FmgrHookEventType, function: *mut FmgrInfo, argument: *mut Datum);
+        fn get_relation_info_hook_type(root: *mut PlannerInfo, table: Oid, is_parent: bool, relation: *mut RelOptInfo);
         fn needs_fmgr_hook_type(function: Oid) -> bool;
         fn object_access_hook_type(
             access: ObjectAccessType, class: Oid, object: Oid, column: c_int, argument: *mut c_void
@@ -648,6 +669,7 @@ declare_postgres_interface! {
         fn planner_hook_type(
             query: *mut Query, text: *const c_char, cursor_options: c_int, parameters: *mut ParamListInfoData
         ) -> *mut PlannedStmt;
+        fn planstate_tree_walker_callback(state: *mut PlanState, context: *mut c_void) -> bool;
         fn shmem_request_hook_type();
     }
 
@@ -711,6 +733,7 @@ declare_postgres_interface! {
         XactLastRecEnd: XLogRecPtr;
         XactReadOnly: bool;
         backslash_quote: c_int;
+        catchupInterruptPending: c_int;
         client_connection_check_interval: c_int;
         creating_extension: bool;
         client_min_messages: c_int;
@@ -719,6 +742,7 @@ declare_postgres_interface! {
         emit_log_hook: emit_log_hook_type;
         error_context_stack: *mut ErrorContextCallback;
         fmgr_hook: fmgr_hook_type;
+        get_relation_info_hook: get_relation_info_hook_type;
         jit_enabled: bool;
         log_min_messages: c_int;
         max_replication_slots: c_int;
@@ -744,11 +768,14 @@ declare_postgres_interface! {
 
     functions {
         fn AbortCurrentTransaction();
+        fn AcceptInvalidationMessages();
+        fn ActiveSnapshotSet() -> bool;
         fn AllocSetContextCreateInternal(
             parent: *mut MemoryContextData, name: *const c_char, min_bytes: usize, first_block_bytes: usize,
             max_block_bytes: usize
         ) -> *mut MemoryContextData;
         fn Async_Listen(channel: *const c_char);
+        fn AtEOXact_GUC(is_commit: bool, nesting_level: c_int);
         fn BackendXidGetPid(xid: TransactionId) -> c_int;
         fn BeginInternalSubTransaction(name: *const c_char);
         fn BufferGetBlockNumber(buffer: c_int) -> BlockNumber;
@@ -784,6 +811,7 @@ declare_postgres_interface! {
         fn FlushErrorState();
         fn FlushOneBuffer(buffer: c_int);
         fn ForceSyncCommit();
+        fn GetActiveSnapshot() -> *mut SnapshotData;
         fn GetAttributeByNum(row: *mut HeapTupleHeaderData, column: AttrNumber, is_null: *mut bool) -> Datum;
         fn GetAuthenticatedUserId() -> Oid;
         fn GetAwaitedLock() -> *mut LOCALLOCK;
@@ -846,6 +874,7 @@ declare_postgres_interface! {
         fn MemoryContextAllocZero(context: *mut MemoryContextData, size: usize) -> *mut c_void;
         fn MemoryContextRegisterResetCallback(context: *mut MemoryContextData, callback: *mut MemoryContextCallback);
         fn MemoryContextSetParent(context: *mut MemoryContextData, parent: *mut MemoryContextData);
+        fn NewGUCNestLevel() -> c_int;
         fn PrefetchBuffer(relation: *mut RelationData, fork: ForkNumber, block: BlockNumber) -> PrefetchBufferResult;
         fn ProcArraySetReplicationSlotXmin(xmin: TransactionId, catalog_xmin: TransactionId, is_locked: bool);
         fn ProcessInterrupts();
@@ -887,6 +916,7 @@ declare_postgres_interface! {
         fn ReplicationSlotsComputeRequiredLSN();
         fn ReplicationSlotsComputeRequiredXmin(is_locked: bool);
         fn RequestCheckpoint(flags: c_int);
+        fn ResetPlanCache();
         fn ResetSequenceCaches();
         fn ResourceOwnerGetParent(owner: *mut ResourceOwnerData) -> *mut ResourceOwnerData;
         fn RollbackAndReleaseCurrentSubTransaction();
@@ -924,6 +954,7 @@ declare_postgres_interface! {
         fn XactLockTableWait(
             xid: TransactionId, relation: *mut RelationData, row: *mut ItemPointerData, operation: XLTW_Oper
         );
+        fn XidInMVCCSnapshot(xid: TransactionId, snapshot: *mut SnapshotData) -> bool;
         fn _bt_checkkeys(
             scan: *mut IndexScanDescData, state: *mut BTReadPageState, has_array_keys: bool, tuple: *mut IndexTupleData,
             attribute_count: c_int
@@ -947,6 +978,7 @@ declare_postgres_interface! {
         fn btgettuple(scan: *mut IndexScanDescData, direction: ScanDirection) -> bool;
         fn check_synchronous_standby_names(value: *mut *mut c_char, extra: *mut *mut c_void, source: GucSource) -> bool;
         fn check_transaction_read_only(value: *mut bool, extra: *mut *mut c_void, source: GucSource) -> bool;
+        fn copyObjectImpl(node: *const c_void) -> *mut c_void;
         fn cstring_to_text(value: *const c_char) -> *mut text;
         fn die(signal: c_int);
         fn disable_timeout(timeout: TimeoutId, must_keep_indicator: bool);
@@ -1002,6 +1034,7 @@ declare_postgres_interface! {
         fn index_getprocid(index: *mut RelationData, column: AttrNumber, support_number: uint16) -> Oid;
         fn isAnyTempNamespace(schema: Oid) -> bool;
         fn list_append_unique_oid(list: *mut List, oid: Oid) -> *mut List;
+        fn list_delete_nth_cell(list: *mut List, index: c_int) -> *mut List;
         fn load_file(path: *const c_char, is_restricted: bool);
         fn log_newpage(
             relation: *mut RelFileLocator, fork: ForkNumber, block: BlockNumber, page: *mut c_char, is_standard: bool
@@ -1020,10 +1053,14 @@ declare_postgres_interface! {
             environment: *mut QueryEnvironment
         ) -> *mut List;
         fn pg_class_aclcheck(relation: Oid, role: Oid, mode: AclMode) -> AclResult;
+        fn pg_strong_random(buffer: *mut c_void, length: usize) -> bool;
         fn pgstat_before_server_shutdown(exit_code: c_int, argument: Datum);
         fn pgstat_fetch_stat_tabentry(table: Oid) -> *mut PgStat_StatTabEntry;
         fn pgstat_get_xact_stack_level(level: c_int) -> *mut PgStat_SubXactStatus;
         fn pgstat_prep_database_pending(database: Oid) -> *mut PgStat_StatDBEntry;
+        fn planstate_tree_walker_impl(
+            state: *mut PlanState, walker: planstate_tree_walker_callback, context: *mut c_void
+        ) -> bool;
         fn pnstrdup(text: *const c_char, length: usize) -> *mut c_char;
         fn populate_compact_attribute(description: *mut TupleDescData, index: c_int);
         fn pq_getbyte() -> c_int;
@@ -1050,6 +1087,9 @@ declare_postgres_interface! {
             parameters: *mut ParamListInfoData, environment: *mut QueryEnvironment, destination: *mut DestReceiver,
             completion: *mut QueryCompletion
         );
+        fn standard_planner(
+            query: *mut Query, text: *const c_char, cursor_options: c_int, parameters: *mut ParamListInfoData
+        ) -> *mut PlannedStmt;
         fn stmt_requires_parse_analysis(statement: *mut RawStmt) -> bool;
         fn superuser() -> bool;
         fn superuser_arg(role: Oid) -> bool;

@@ -160,7 +160,9 @@ pub const HASH_ELEM: c_int = 8;
 pub const HASH_ENTER: HASHACTION = 1;
 pub const HASH_REMOVE: HASHACTION = 2;
 pub const HEAP_TABLE_AM_OID: Oid = 2;
+pub const HEAP_XMIN_FROZEN: uint16 = 768;
 pub const IDLE_SESSION_TIMEOUT: TimeoutId = 9;
+pub const INDEXRELID: c_int = 34;
 pub const INDEX_ATTR_BITMAP_KEY: c_uint = 0;
 pub const INT4OID: Oid = 23;
 pub const InheritsRelationId: Oid = 2611;
@@ -210,6 +212,7 @@ pub const PGC_S_DEFAULT: GucSource = 0;
 pub const PGC_S_GLOBAL: GucSource = 5;
 pub const PGC_S_OVERRIDE: GucSource = 10;
 pub const PGC_S_SESSION: GucSource = 13;
+pub const PGC_USERSET: GucContext = 6;
 pub const PG_WAIT_LOCK: u32 = 50331648;
 pub const PROCESS_UTILITY_SUBCOMMAND: ProcessUtilityContext = 3;
 pub const PROCOID: c_int = 47;
@@ -258,11 +261,15 @@ pub const TYPECACHE_HASH_OPFAMILY: c_int = 1024;
 pub const TYPENAMENSP: c_int = 81;
 pub const TYPEOID: c_int = 82;
 pub const T_AlterTableStmt: c_uint = 146;
+pub const T_BitmapIndexScan: NodeTag = 343;
 pub const T_CopyStmt: NodeTag = 157;
 pub const T_CustomScan: c_uint = 355;
 pub const T_ErrorSaveContext: NodeTag = 447;
+pub const T_IndexScan: NodeTag = 341;
 pub const T_ReturnSetInfo: NodeTag = 383;
 pub const T_TriggerData: NodeTag = 442;
+pub const T_VariableSetStmt: NodeTag = 158;
+pub const VAR_SET_MULTI: VariableSetKind = 3;
 pub const VISIBILITYMAP_ALL_VISIBLE: u8 = 1;
 pub const WAIT_EVENT_ARCHIVER_MAIN: u32 = 83886080;
 pub const WAIT_EVENT_CLIENT_READ: u32 = 100663296;
@@ -300,6 +307,7 @@ pub const CLASS_ACCESS_METHOD_OFFSET: usize = 84;
 pub const CLASS_FILE_NUMBER_OFFSET: usize = 88;
 pub const COMPACT_ATTRIBUTES_OFFSET: usize = 24;
 pub const COMPACT_ATTRIBUTE_SIZE: usize = 16;
+pub const CONSTANT_STRING_OFFSET: usize = 16;
 pub const CONTEXT_CALLBACK_SIZE: usize = 24;
 pub const CURRENT_POSITION_OFFSET: usize = 88;
 pub const ERROR_SAVE_CONTEXT_SIZE: usize = 16;
@@ -381,6 +389,7 @@ pub const WORKER_LIBRARY_OFFSET: usize = 204;
 pub const WORKER_NAME_OFFSET: usize = 0;
 pub const XID_GEN_LOCK_INDEX: usize = 3;
 pub const XMAX_OFFSET: usize = 4;
+pub const XMIN_OFFSET: usize = 0;
 
 impl AlterSystemStmt {
     pub const setstmt: Field<Self, *mut VariableSetStmt> = Field::new(8);
@@ -442,6 +451,10 @@ impl BackgroundWorker {
     pub const bgw_flags: Field<Self, c_int> = Field::new(192);
     pub const bgw_restart_time: Field<Self, c_int> = Field::new(200);
     pub const bgw_notify_pid: Field<Self, c_int> = Field::new(1464);
+}
+
+impl BitmapIndexScan {
+    pub const indexid: Field<Self, Oid> = Field::new(112);
 }
 
 impl BlockIdData {
@@ -547,6 +560,7 @@ impl FormData_pg_index {
     pub const indnkeyatts: Field<Self, short> = Field::new(10);
     pub const indisunique: Field<Self, bool> = Field::new(12);
     pub const indisvalid: Field<Self, bool> = Field::new(18);
+    pub const indisready: Field<Self, bool> = Field::new(20);
 }
 
 impl FunctionCallInfoBaseData {
@@ -561,9 +575,21 @@ impl HASHCTL {
     pub const entrysize: Field<Self, usize> = Field::new(40);
 }
 
+impl HeapTupleHeaderData {
+    pub const t_infomask: Field<Self, uint16> = Field::new(20);
+}
+
 impl IndexAmRoutine {
     pub const amgettuple: Field<Self, amgettuple_function> = Field::new(168);
     pub const amendscan: Field<Self, amendscan_function> = Field::new(184);
+}
+
+impl IndexOptInfo {
+    pub const indexoid: Field<Self, Oid> = Field::new(4);
+}
+
+impl IndexScan {
+    pub const indexid: Field<Self, Oid> = Field::new(112);
 }
 
 impl IndexScanDescData {
@@ -661,6 +687,10 @@ impl PgStat_TableXactStatus {
     pub const next: Field<Self, *mut PgStat_TableXactStatus> = Field::new(80);
 }
 
+impl PlanState {
+    pub const plan: Field<Self, *mut Plan> = Field::new(8);
+}
+
 impl PlannedStmt {
     pub const jitFlags: Field<Self, c_int> = Field::new(32);
     pub const planTree: Field<Self, *mut Plan> = Field::new(40);
@@ -697,6 +727,7 @@ impl QueryDesc {
     pub const sourceText: Field<Self, *const c_char> = Field::new(16);
     pub const plannedstmt: Field<Self, *mut PlannedStmt> = Field::new(8);
     pub const estate: Field<Self, *mut EState> = Field::new(80);
+    pub const planstate: Field<Self, *mut PlanState> = Field::new(88);
 }
 
 impl RangeTblEntry {
@@ -712,6 +743,10 @@ impl RelFileLocator {
     pub const spcOid: Field<Self, Oid> = Field::new(0);
     pub const dbOid: Field<Self, Oid> = Field::new(4);
     pub const relNumber: Field<Self, Oid> = Field::new(8);
+}
+
+impl RelOptInfo {
+    pub const indexlist: Field<Self, *mut List> = Field::new(176);
 }
 
 impl RelationData {
@@ -804,7 +839,9 @@ impl TypeCacheEntry {
 }
 
 impl VariableSetStmt {
+    pub const kind: Field<Self, VariableSetKind> = Field::new(4);
     pub const name: Field<Self, *mut c_char> = Field::new(8);
+    pub const args: Field<Self, *mut List> = Field::new(16);
 }
 
 impl WalUsage {

@@ -18,10 +18,10 @@ use crate::release::{self, catalog_changes, large_objects};
 use crate::server::find_server;
 use crate::{
     advisory_locks, allowed_extensions, bulk_writes, commit, commit_exposure, database_copy, dependency_changes,
-    direct_reads, early_release, error_reports, explicit_flush, history, index_prefetch, init_forks, login_origin,
-    outcome, pipeline, read_only, replica, replication_commands, replies, reply_filter, restore_confinement,
-    restrictions, reversal_markers, route, scheduled_jobs, sequences, session_state, setval, slots, statement_start,
-    tasks, time_barrier, token_confinement,
+    direct_reads, early_release, error_reports, explicit_flush, exported_snapshots, history, index_prefetch,
+    init_forks, login_origin, outcome, pipeline, read_only, replica, replication_commands, replies, reply_filter,
+    restore_confinement, restrictions, reversal_markers, route, scheduled_jobs, sequences, session_state, setval,
+    slots, statement_start, tasks, time_barrier, token_confinement,
 };
 
 /// The hooks of the preloaded libraries.
@@ -67,6 +67,7 @@ pub fn install_hooks() -> Result<()> {
         large_objects::install_hooks()?;
         commit_exposure::install_hooks()?;
         explicit_flush::install_hooks()?;
+        exported_snapshots::install_hooks()?;
         reversal_markers::install_hooks()?;
         index_prefetch::install_hooks()?;
         bulk_writes::install_hooks()?;
@@ -110,6 +111,9 @@ unsafe extern "C" fn start_executor(query: *mut sys::QueryDesc, flags: c_int) {
             token_confinement::replace_superuser();
         }
         get_next_hooks().start_executor.unwrap_or(sys::standard_ExecutorStart)(query, flags);
+        if has_agent() {
+            replica::indexes::check_indexes(query);
+        }
     }
 }
 
@@ -136,6 +140,7 @@ unsafe extern "C" fn process_utility(
     let next_hook = get_next_hooks().process_utility.unwrap_or(sys::standard_ProcessUtility);
     // SAFETY: the arguments are PostgreSQL's, and a command's name is static.
     unsafe {
+        let plan = if has_agent() { exported_snapshots::resolve_imported_name(plan) } else { plan };
         let run_next_hook =
             || next_hook(plan, text, is_tree_read_only, context, parameters, environment, destination, completion);
         let statement = sys::PlannedStmt::utilityStmt.read_value(plan);
@@ -249,6 +254,7 @@ extern "C" fn handle_transaction_event(event: sys::XactEvent, _: *mut c_void) {
     index_prefetch::handle_transaction_event(event);
     replication_commands::enable_slot_messages(event);
     advisory_locks::handle_transaction_event(event);
+    replica::indexes::handle_transaction_event(event);
     replica::restrictions::limit_autovacuum();
 }
 

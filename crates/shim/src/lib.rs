@@ -39,6 +39,7 @@ mod early_release;
 mod error_reports;
 mod errors;
 mod explicit_flush;
+mod exported_snapshots;
 mod files;
 mod history;
 mod hooks;

@@ -32,6 +32,8 @@ pub struct Member {
     pub arrival_time: Option<Instant>,
     /// A move would end the session.
     pub is_pinned: bool,
+    /// The session can import the snapshot of another such session, at any gateway.
+    pub shares_snapshots: bool,
     /// Since when a request or a login has waited for a backend.
     pub waiting_since: Option<Instant>,
     /// The waiting request may have crashed a replica.
@@ -121,13 +123,19 @@ impl AssignmentPass<'_> {
 
     fn assign_replica(&mut self, member: &mut Member, loads: &mut [usize], returning_counts: &mut [usize]) {
         let available_indexes = (0..loads.len()).filter(|index| self.replicas[*index].is_available(self.now));
-        let Some(index) = available_indexes.min_by_key(|index| loads[*index]) else { return };
+        let index = match member.shares_snapshots {
+            true => available_indexes.min_by_key(|index| self.replicas[*index].server.compute),
+            false => available_indexes.min_by_key(|index| loads[*index]),
+        };
+        let Some(index) = index else { return };
         if member.was_refused && returning_counts[index] >= MAX_RETURNING_COUNT {
             return;
         }
         if member.assignment.is_some() {
             let current_index = self.find_index(member.assignment.as_ref());
-            let is_balanced = current_index.is_some_and(|current_index| loads[current_index] <= loads[index] + 1);
+            // A new replica must not take a worker from its leader.
+            let is_balanced = current_index
+                .is_some_and(|current_index| member.shares_snapshots || loads[current_index] <= loads[index] + 1);
             if is_balanced || member.is_pinned || member.assignment != member.location || self.max_move_count == 0 {
                 return;
             }

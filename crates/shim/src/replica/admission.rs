@@ -47,6 +47,7 @@ pub fn admit_input(socket: c_int, byte_count: u64, has_loan: bool) {
     if !IS_REPLICA_SESSION.get() || find_client_socket() != Some(socket) {
         return;
     }
+    super::indexes::request_invalidations();
     let admitted_count = ADMITTED_BYTE_COUNT.take();
     if has_loan {
         wait_for_read_index();

@@ -2,5 +2,6 @@
 
 pub mod admission;
 pub mod blocked_output;
+pub mod indexes;
 pub mod restrictions;
 pub mod sizes;

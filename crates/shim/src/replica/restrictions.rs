@@ -30,6 +30,7 @@ pub fn install_hooks() -> Result<()> {
         let setting = sys::find_option(c"transaction_read_only".as_ptr(), false, false, sys::FATAL);
         setting.byte_add(sys::BOOLEAN_CHECK_HOOK_OFFSET).cast::<sys::GucBoolCheckHook>().write(Some(check_access_mode));
     }
+    super::indexes::install_hooks();
     intercept_builtins(BUILTINS)?;
     intercept_builtins(super::sizes::BUILTINS)
 }

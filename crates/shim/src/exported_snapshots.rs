@@ -1,0 +1,89 @@
+//! The name of an exported snapshot ends with a random ID of its server.
+//!
+//! PostgreSQL's own name has only a process number and a counter. Servers start alike, so another server of the endpoint, or
+//! the server after a swap, would import an unrelated snapshot of that name.
+
+#![allow(unsafe_code)]
+
+use std::ffi::c_char;
+use std::sync::OnceLock;
+
+use branchline_types::{Error, Result};
+
+use crate::errors::{OBJECT_NOT_IN_PREREQUISITE_STATE, raise_error};
+use crate::interception::builtins::intercept_builtins;
+use crate::interception::{Call, Interception, define_interceptions};
+use crate::postgres::{allocate_text, borrow_text, sys};
+use crate::server::get_server;
+
+static BUILTINS: &[Interception] = define_interceptions!(export_snapshot => [pg_export_snapshot]);
+static SUFFIX: OnceLock<String> = OnceLock::new();
+
+/// The number of hyphens in a name of PostgreSQL's, which a WAL sender still exports.
+const STOCK_HYPHEN_COUNT: usize = 2;
+
+/// Runs in the postmaster.
+pub fn install_hooks() -> Result<()> {
+    let mut id = [0_u8; 8];
+    // SAFETY: the length is the buffer's.
+    if !unsafe { sys::pg_strong_random(id.as_mut_ptr().cast(), id.len()) } {
+        return Err(Error::unavailable("pg_strong_random has failed"));
+    }
+    SUFFIX.get_or_init(|| format!("-{}", hex::encode_upper(id)));
+    intercept_builtins(BUILTINS)
+}
+
+fn get_suffix() -> &'static str {
+    SUFFIX.get().expect("the hooks are installed")
+}
+
+fn export_snapshot(call: Call) -> usize {
+    // SAFETY: the function returns a text.
+    unsafe {
+        let name = sys::text_to_cstring(std::ptr::with_exposed_provenance(call.run_original()));
+        let name = allocate_text(&format!("{}{}", String::from_utf8_lossy(borrow_text(name)), get_suffix()));
+        sys::cstring_to_text(name).expose_provenance()
+    }
+}
+
+/// Returns the name in a `SET TRANSACTION SNAPSHOT`.
+unsafe fn find_imported_name(plan: *mut sys::PlannedStmt) -> Option<*mut c_char> {
+    // SAFETY: a node starts with its tag. The grammar gives this statement one string, and only `RESET ALL` no name.
+    unsafe {
+        let statement = sys::PlannedStmt::utilityStmt.read_value(plan);
+        if statement.cast::<sys::NodeTag>().read() != sys::T_VariableSetStmt
+            || sys::VariableSetStmt::kind.read_value(statement.cast()) != sys::VAR_SET_MULTI
+            || borrow_text(sys::VariableSetStmt::name.read_value(statement.cast())) != b"TRANSACTION SNAPSHOT"
+        {
+            return None;
+        }
+        let arguments = sys::VariableSetStmt::args.read_value(statement.cast());
+        let constant = sys::List::elements.read_value(arguments).cast::<*mut u8>().read();
+        Some(constant.add(sys::CONSTANT_STRING_OFFSET).cast::<*mut c_char>().read())
+    }
+}
+
+/// Returns the statement to run. An import of this server's snapshot gets PostgreSQL's name, and another server's fails.
+///
+/// # Safety
+/// `plan` is a utility statement.
+pub unsafe fn resolve_imported_name(plan: *mut sys::PlannedStmt) -> *mut sys::PlannedStmt {
+    // SAFETY: the statement can be cached, so only its copy changes.
+    unsafe {
+        let Some(name) = find_imported_name(plan).map(|name| borrow_text(name)) else { return plan };
+        if let Some(stock_name) = name.strip_suffix(get_suffix().as_bytes()) {
+            let copy = sys::copyObjectImpl(plan.cast()).cast();
+            find_imported_name(copy).expect("the copy is equal").add(stock_name.len()).write(0);
+            return copy;
+        }
+        if get_server().is_replica() || name.iter().filter(|&&byte| byte == b'-').count() > STOCK_HYPHEN_COUNT {
+            let message = format!(
+                "snapshot \"{}\" was not exported by this server: export and import it on an endpoint with at most one \
+                 replica, and export it again after a swap or a failover",
+                String::from_utf8_lossy(name)
+            );
+            raise_error(sys::ERROR, OBJECT_NOT_IN_PREREQUISITE_STATE, message);
+        }
+        plan
+    }
+}
