@@ -83,7 +83,7 @@ async fn check_fixture(release: &str) {
 
     // The first release had none of these.
     if directory.path().join("expected/slots").exists() {
-        check_ledger(&cluster, read_expected).await;
+        check_ledger(&cluster, release, read_expected).await;
     }
     if directory.path().join("expected/moved-restored").exists() {
         check_moved_database(&cluster, read_expected).await;
@@ -103,12 +103,13 @@ async fn check_fixture(release: &str) {
     }
 }
 
-async fn check_ledger(cluster: &TestCluster, read_expected: impl Fn(&str) -> String) {
+async fn check_ledger(cluster: &TestCluster, release: &str, read_expected: impl Fn(&str) -> String) {
     assert_eq!(cluster.run_sql("ledger", &read_expected("slot-query.sql")).await, read_expected("slots"));
     assert_eq!(cluster.run_sql("ledger/stopped", "SELECT sum(id) FROM scratch").await, read_expected("unlogged"));
     let xid = cluster.run_sql("ledger/stopped", "SELECT xmin FROM scratch LIMIT 1").await;
     let message = cluster.expect_failure(3, &["revert", "ledger/stopped", "--xid", &xid]).await;
-    assert!(message.contains("before 0.2.0") && message.contains("--skip-table public.scratch"), "{message}");
+    assert_eq!(message.contains("before 0.2.0"), release.starts_with("0.1."), "{message}");
+    assert!(message.contains("--skip-table public.scratch"), "{message}");
     let rules = cluster.run_command(&["database", "access-rules", "ledger"]).await;
     assert_eq!(rules.stdout.trim(), read_expected("access-rules"));
     let has_standby = async || cluster.run_json(&["database", "show", "ledger"]).await["standbys"][0]["ready"] == true;
