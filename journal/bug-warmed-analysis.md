@@ -16,3 +16,4 @@ would have missed time literals, and a statement that was prepared again with th
 warmed plans; this change was not measured by itself.
 
 **Tests.** `prepared_insert_keeps_its_table_across_swap`, `warmed_plans_follow_catalog_and_session_changes`.
+`only_the_first_bind_runs_the_planner` replaces `first_bind_runs_no_planner`, which required the removed optimization.

@@ -223,7 +223,7 @@ async fn execute_and_count_plans(connection: &mut Connection, statement: &tokio_
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn first_bind_runs_no_planner() {
+async fn only_the_first_bind_runs_the_planner() {
     let (setup, mut connection) = start_with_schema("alter table items set (autovacuum_enabled = off)").await;
     connection.run_sql("set client_min_messages = log; set debug_print_plan = on").await;
     let statement = connection.client.prepare("update items set id = id where id = $1").await.unwrap();
@@ -233,6 +233,8 @@ async fn first_bind_runs_no_planner() {
     }
     swap_servers(&setup, &connection).await;
     connection.run_sql("begin isolation level repeatable read").await;
+    // The spare backend's own analysis can be outdated. The statement's history still saves the trial plans.
+    assert_eq!(execute_and_count_plans(&mut connection, &statement).await, 1);
     assert_eq!(execute_and_count_plans(&mut connection, &statement).await, 0);
 }
 
