@@ -5,8 +5,8 @@ use std::ffi::CString;
 use std::time::Duration;
 
 use branchline_session_protocol::{
-    BlockingReason, ErrorMark, INTERNAL_STATEMENT, REPORT_TAG, REPORT_TOKEN_SETTING, STANDBY_LOGIN_SETTING, SessionKey,
-    SessionState, StateChange, decode_message,
+    BlockingReason, ErrorMark, INTERNAL_STATEMENT, LOGIN_IDENTITY_PARAMETER, REPORT_TAG, REPORT_TOKEN_SETTING,
+    STANDBY_LOGIN_SETTING, SessionKey, SessionState, StateChange, decode_message,
 };
 use branchline_socket_loan::{ANNOUNCEMENT_TAG, Announcement, Lender};
 use socket2::SockRef;
@@ -105,6 +105,8 @@ impl InternalRequests {
 pub struct InternalResult {
     /// The values of rows that have one column.
     pub values: Vec<String>,
+    /// The bodies of the `ParameterDescription` and `RowDescription` messages.
+    pub descriptions: Vec<u8>,
     pub errors: Vec<SqlError>,
     pub has_executed: bool,
     /// How many of `errors` have [`ErrorMark::RefusedUnexecuted`].
@@ -139,6 +141,8 @@ pub struct Backend {
     pub ready_position: u64,
     /// The prepared statements that refused requests have changed, which `state` does not show.
     pub changed_statements: BTreeSet<CString>,
+    /// Its last error has [`ErrorMark::Terminated`], so the session must not continue elsewhere.
+    pub was_terminated: bool,
     /// Present if the backend can borrow its client's socket.
     pub lender: Option<Lender>,
 }
@@ -173,6 +177,7 @@ impl ChallengedBackend {
             partial_report: Vec::new(),
             ready_position: 0,
             changed_statements: BTreeSet::new(),
+            was_terminated: false,
             lender: None,
         };
         backend.peer.send_messages(&startup_packet).await?;
@@ -266,6 +271,10 @@ impl Backend {
         Ok(())
     }
 
+    pub fn iterate_client_parameters(&self) -> impl Iterator<Item = (&Vec<u8>, &Vec<u8>)> {
+        self.parameters.iter().filter(|(name, _)| *name != LOGIN_IDENTITY_PARAMETER)
+    }
+
     /// Must run at each `ReadyForQuery`. Returns whether the `LISTEN` registrations or the blocking reason have changed.
     #[inline]
     pub fn apply_report(&mut self) -> SqlResult<bool> {
@@ -300,6 +309,7 @@ impl Backend {
                 let (mark, fields) = ErrorMark::split_from(&body);
                 result.refusal_count += usize::from(mark == Some(ErrorMark::RefusedUnexecuted));
                 result.is_uncommitted = mark.is_some_and(|mark| mark != ErrorMark::RefusedAfterCommit);
+                self.was_terminated = mark == Some(ErrorMark::Terminated);
                 body = fields.to_vec();
             }
             if matches!(tag, response::ERROR | response::READY_FOR_QUERY) {
@@ -325,6 +335,9 @@ impl Backend {
                 _ => {
                     if let (response::DATA_ROW, [0, 1, _, _, _, _, value @ ..]) = (tag, &body[..]) {
                         result.values.push(String::from_utf8_lossy(value).into_owned());
+                    }
+                    if matches!(tag, response::PARAMETER_DESCRIPTION | response::ROW_DESCRIPTION) {
+                        result.descriptions.extend(&body);
                     }
                     result.has_executed |= tag != REPORT_TAG && !response::precedes_execution(tag);
                     self.record_asynchronous_message(tag, &body)?;

@@ -200,7 +200,7 @@ impl Gateway {
         let secret = &rand::random::<[u8; 32]>()[..if has_long_cancel_key { 32 } else { 4 }];
         let cancel_key = [&backend.cancel_target.get_pid().to_be_bytes(), secret].concat();
         let mut messages = std::mem::take(&mut backend.undelivered);
-        for (name, value) in &backend.parameters {
+        for (name, value) in backend.iterate_client_parameters() {
             messages.put_parameter_status(name, value);
         }
         messages

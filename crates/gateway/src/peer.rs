@@ -4,6 +4,7 @@
 
 use std::future::poll_fn;
 use std::io;
+use std::mem::MaybeUninit;
 use std::os::fd::BorrowedFd;
 use std::pin::Pin;
 use std::task::{Context, Poll, Waker, ready};
@@ -123,6 +124,16 @@ impl Peer {
 
     pub fn is_forwarded(&self) -> bool {
         self.forwarded == self.accepted
+    }
+
+    pub fn is_flush_pending(&self) -> bool {
+        self.is_flush_pending
+    }
+
+    /// Tells whether the socket has unread bytes, or is closed. A poll can miss both, until the runtime has seen its event.
+    pub fn is_socket_readable(&self) -> bool {
+        let peeked = self.get_descriptor().and_then(|socket| SockRef::from(&socket).peek(&mut [MaybeUninit::uninit()]));
+        !peeked.is_err_and(|error| error.kind() == io::ErrorKind::WouldBlock)
     }
 
     pub fn has_unaccepted_bytes(&self) -> bool {

@@ -167,7 +167,7 @@ impl From<Error> for SqlError {
 }
 
 /// Returns an empty value if the field is absent.
-fn find_error_field(body: &[u8], field_type: u8) -> &[u8] {
+pub fn find_error_field(body: &[u8], field_type: u8) -> &[u8] {
     body.split(|&byte| byte == 0).find_map(|field| field.strip_prefix(&[field_type])).unwrap_or_default()
 }
 

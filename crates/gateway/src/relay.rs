@@ -134,7 +134,11 @@ impl Relay {
 
     /// Tells whether both peers have received every message that the tracker has seen.
     pub fn is_flushed(&self, backend: &Backend) -> bool {
-        self.exit.is_none() && self.client.is_forwarded() && backend.peer.is_forwarded()
+        self.exit.is_none() && self.client.is_forwarded() && self.has_delivered_responses(backend)
+    }
+
+    fn has_delivered_responses(&self, backend: &Backend) -> bool {
+        backend.peer.is_forwarded() && !self.client.is_flush_pending()
     }
 
     /// Tells whether the gateway can send its own requests to `backend`, if the client has none pending.
@@ -217,14 +221,14 @@ impl Relay {
                         self.forward_end_of_input(backend)?;
                     }
                 }
-                if self.is_terminated && !self.tracker.has_pending_requests() && backend.peer.is_forwarded() {
+                if self.is_terminated && !self.tracker.has_pending_requests() && self.has_delivered_responses(backend) {
                     return Poll::Ready(Ok(RelayExit::ClientClosed));
                 }
 
                 if self.must_stop(backend, mode) {
                     return Poll::Ready(Ok(RelayExit::Stopped));
                 }
-                if self.exit.is_some() && backend.peer.is_forwarded() {
+                if self.exit.is_some() && self.has_delivered_responses(backend) {
                     return Poll::Ready(Ok(self.exit.take().expect("checked")));
                 }
                 let new_position = backend.peer.get_forwarded_position() + self.client.get_forwarded_position();
@@ -371,6 +375,7 @@ impl Relay {
                 }
                 response::ERROR | response::NOTICE if message.is_whole() => {
                     if let Some(exit) = self.classify_error(backend, message.tag, message.body) {
+                        backend.was_terminated = ErrorMark::split_from(message.body).0 == Some(ErrorMark::Terminated);
                         // Responses to the refused batch that are still buffered must not reach the client.
                         if matches!(exit, RelayExit::StaleRoute)
                             || self.is_unanswered_by_exiting_replica(backend, &exit)

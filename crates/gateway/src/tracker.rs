@@ -72,6 +72,8 @@ pub struct RequestTracker {
     has_replaced_unnamed: bool,
     /// The bodies of the pending `Parse` messages of the unnamed statement.
     pending_definitions: VecDeque<u8>,
+    /// The bodies of the descriptions of named statements that the oldest pending batch has received, unless it has a portal.
+    pub named_descriptions: Vec<u8>,
     /// The open batch has a portal, or an unnamed statement that is too long to keep.
     has_unmovable_state: bool,
     /// The open batch is fetching its last portal's rows in parts.
@@ -221,6 +223,7 @@ impl RequestTracker {
     pub fn record_internal_batch(&mut self, position: u64, is_in_transaction: bool) {
         assert!(self.pending.is_empty(), "requests {:?} are pending", self.pending);
         self.answered_position = position;
+        self.named_descriptions.clear();
         self.is_in_transaction = is_in_transaction;
         (self.is_batch_open, self.is_skipping_to_sync) = (false, false);
         (self.has_executed, self.has_finished_statement, self.has_suspended_portal) = (false, false, false);
@@ -239,6 +242,7 @@ impl RequestTracker {
             self.unnamed_statement.clear();
         }
         self.pending_definitions.clear();
+        self.named_descriptions.clear();
         self.has_finished_statement = false;
         self.pending.drain(..).filter(|request| request.get_batch_end().is_some()).count()
     }
@@ -291,6 +295,12 @@ impl RequestTracker {
             || (matches!(message.tag, PORTAL_SUSPENDED | ERROR)
                 && !(self.is_copying_in || self.is_in_transaction)
                 && self.pending.front() == Some(&PendingRequest::Execute));
+        if matches!(message.tag, PARAMETER_DESCRIPTION | ROW_DESCRIPTION)
+            && !self.has_unmovable_state
+            && self.pending.front() == Some(&PendingRequest::Extended)
+        {
+            self.named_descriptions.extend(message.body);
+        }
         match message.tag {
             DATA_ROW => self.has_executed = true,
             PARSE_COMPLETE | BIND_COMPLETE | CLOSE_COMPLETE | NO_DATA => self.complete_extended(),
@@ -310,6 +320,7 @@ impl RequestTracker {
             }
             READY_FOR_QUERY => {
                 self.complete_batch();
+                self.named_descriptions.clear();
                 self.is_in_transaction = message.body != b"I";
                 (self.has_executed, self.has_finished_statement, self.has_replaced_unnamed) = (false, false, false);
             }

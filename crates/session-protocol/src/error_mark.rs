@@ -17,6 +17,8 @@ pub enum ErrorMark {
     CancelledUncommitted = b'x',
     /// The backend exits without reading a further request.
     FailedRestoration = b'r',
+    /// The backend was ended by itself, as by `pg_terminate_backend`, while its server keeps running.
+    Terminated = b't',
 }
 
 impl ErrorMark {
@@ -29,8 +31,14 @@ impl ErrorMark {
     pub fn split_from(body: &[u8]) -> (Option<Self>, &[u8]) {
         use ErrorMark::*;
         let [FIELD_TYPE, value, 0, fields @ ..] = body else { return (None, body) };
-        let marks =
-            [RefusedUnexecuted, RefusedUncommitted, RefusedAfterCommit, CancelledUncommitted, FailedRestoration];
+        let marks = [
+            RefusedUnexecuted,
+            RefusedUncommitted,
+            RefusedAfterCommit,
+            CancelledUncommitted,
+            FailedRestoration,
+            Terminated,
+        ];
         (marks.into_iter().find(|mark| *mark as u8 == *value), fields)
     }
 }

@@ -41,6 +41,10 @@ pub const REPORT_TOKEN_SETTING: &std::ffi::CStr = c"branchline.report_token";
 pub const CLIENT_ADDRESS_SETTING: &std::ffi::CStr = c"branchline.client_address";
 /// The startup parameter that is `on` for a spare backend. A standby refuses every other login.
 pub const STANDBY_LOGIN_SETTING: &std::ffi::CStr = c"branchline.accepts_standby";
+/// A `ParameterStatus` of the login, with the OIDs of the database and the role. A later login by their names must get the same.
+pub const LOGIN_IDENTITY_PARAMETER: &[u8] = b"branchline.login_identity";
+/// A `ParameterStatus` that a replica's backend sends before its first effect outside the server.
+pub const EXTERNAL_EFFECT_PARAMETER: &[u8] = b"branchline.has_external_effect";
 /// The postmaster's environment variable for the keys that it accepts, in hexadecimal and separated by commas.
 pub const SESSION_KEY_VARIABLE: &str = "BRANCHLINE_SESSION_KEY";
 /// No client has a statement of this name. The error for describing it has an [`ErrorMark`], as a cancellation's has.

@@ -65,11 +65,17 @@ pub fn shut_down_if_revoked(descriptor: c_int) {
 extern "C" fn socket(family: c_int, kind: c_int, protocol: c_int) -> c_int {
     let is_internal = [sys::B_INVALID, sys::B_WAL_RECEIVER].contains(&read_global!(MyBackendType));
     let _permit = find_server().filter(|_| is_internal).map(|server| server.acquire_socket_permit());
+    let thread_id = rustix::thread::gettid().as_raw_pid().unsigned_abs();
+    let is_outbound = find_server().is_some_and(|server| !server.has_socket_permit(thread_id));
+    if is_outbound && !crate::session_state::announce_external_effect() {
+        // SAFETY: the address is this thread's `errno`.
+        unsafe { *libc::__errno_location() = libc::ETIMEDOUT };
+        return -1;
+    }
     // SAFETY: the arguments are integers.
     let descriptor = unsafe { libc::syscall(libc::SYS_socket, family, kind, protocol) as c_int };
-    let thread_id = rustix::thread::gettid().as_raw_pid().unsigned_abs();
     if descriptor >= 0
-        && find_server().is_some_and(|server| !server.has_socket_permit(thread_id))
+        && is_outbound
         && let Some(inode) = find_socket_inode(descriptor)
     {
         OUTBOUND_SOCKETS.lock().expect("a panic aborts").insert(descriptor, inode);

@@ -3,11 +3,13 @@
 
 use std::fmt::Display;
 
-use branchline_session_protocol::{ErrorMark, encode_forced_rollback_error};
+use branchline_session_protocol::{EXTERNAL_EFFECT_PARAMETER, ErrorMark, encode_forced_rollback_error};
 
 use super::{Relay, RelayExit};
 use crate::backend::Backend;
-use crate::protocol::{Messages, SqlError, SqlResult, has_error_code, is_fatal_error, response, sqlstate};
+use crate::protocol::{
+    Messages, SqlError, SqlResult, find_error_field, has_error_code, is_fatal_error, response, sqlstate,
+};
 
 /// `reason` tells why the server has refused the request.
 pub fn build_refusal_error(reason: impl Display) -> SqlError {
@@ -34,6 +36,7 @@ impl Relay {
     pub fn can_repeat_reads(&self, backend: &Backend) -> bool {
         self.tracker.has_pending_requests()
             && !self.tracker.is_in_transaction()
+            && !backend.parameters.contains_key(EXTERNAL_EFFECT_PARAMETER)
             && self.exit.is_none()
             && !self.is_sending_unnamed_restoration()
             && backend.peer.get_forwarded_position() == backend.ready_position
@@ -53,6 +56,11 @@ impl Relay {
         let (mark, body) = ErrorMark::split_from(body);
         let has_code = |code| has_error_code(body, code);
         if tag == response::NOTICE {
+            // PostgreSQL ends a cancelled wait for a synchronous standby with this warning, and then reports success.
+            if self.is_cancelling && find_error_field(body, b'R') == b"SyncRepWaitForLSN" {
+                let message = "terminating connection: a forced swap cancelled the wait for a synchronous standby";
+                return Some(RelayExit::Failed(SqlError::create_unknown_outcome(message)));
+            }
             // An immediate shutdown sends only this warning.
             let is_shutdown = has_code(sqlstate::ADMIN_SHUTDOWN) || has_code(sqlstate::CRASH_SHUTDOWN);
             return (is_shutdown && (self.tracker.is_idle() || backend.target.is_replica))
@@ -70,7 +78,9 @@ impl Relay {
             Some(ErrorMark::CancelledUncommitted) if self.is_cancelling => {
                 RelayExit::ReplacedError(build_cancellation_error(true))
             }
-            Some(ErrorMark::CancelledUncommitted | ErrorMark::FailedRestoration) => RelayExit::ReplacedError(error),
+            Some(ErrorMark::CancelledUncommitted | ErrorMark::FailedRestoration | ErrorMark::Terminated) => {
+                RelayExit::ReplacedError(error)
+            }
             None if self.is_cancelling && has_code(sqlstate::QUERY_CANCELED) => {
                 RelayExit::ReplacedError(build_cancellation_error(false))
             }

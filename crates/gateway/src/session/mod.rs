@@ -40,8 +40,10 @@ pub struct Session<'a> {
     succession: Succession,
     /// The last departure, until the new backend has answered its pipelined restoration.
     unconfirmed_departure: Option<Departure>,
-    /// The answered `Parse` and `Close` messages of named statements that a lost backend has not reported.
+    /// The answered `Parse`, `Describe` and `Close` messages of named statements that a lost backend has not reported.
     unreported_requests: Messages,
+    /// What the client has received for them, and decodes its rows by.
+    unreported_descriptions: Vec<u8>,
     /// Set once another server has replaced the backend's.
     replaced_deadline: Option<Instant>,
     /// Where in the client's stream the last request starts that a lost replica left unanswered.
@@ -84,6 +86,11 @@ impl Departure {
     }
 }
 
+/// `error` is the last one of a backend that has closed its connection.
+fn is_server_ending(backend: &Backend, error: Option<&SqlError>) -> bool {
+    !backend.was_terminated && error.is_none_or(|error| error.has_code(sqlstate::ADMIN_SHUTDOWN))
+}
+
 impl<'a> Session<'a> {
     pub fn new(gateway: &'a Arc<Gateway>, handle: &'a Arc<SessionHandle>, login: Login, relay: &'a mut Relay) -> Self {
         Self {
@@ -95,6 +102,7 @@ impl<'a> Session<'a> {
             succession: Succession::default(),
             unconfirmed_departure: None,
             unreported_requests: Messages::default(),
+            unreported_descriptions: Vec::new(),
             replaced_deadline: None,
             lost_request_position: None,
             was_balancing_refused: false,
@@ -209,8 +217,13 @@ impl<'a> Session<'a> {
                 self.replaced_deadline.get_or_insert_with(|| Instant::now() + REPLACED_SERVER_TIMEOUT);
             }
             if tracker.needs_sync() && can_interrupt && !matches!(mode, RelayMode::Open) {
-                self.synchronize_backend(&mut backend).await?;
-                continue;
+                match self.synchronize_backend(&mut backend).await {
+                    Ok(()) => continue,
+                    Err(error) if error.has_code(sqlstate::CONNECTION_FAILURE) => {
+                        return self.leave_closed_backend(backend, None).map(Some);
+                    }
+                    Err(error) => return self.leave_closed_backend(backend, Some(error)).map(Some),
+                }
             }
             let is_idle = self.relay.is_idle(&backend);
             if must_end && (is_idle || self.handle.is_replication) {
@@ -305,6 +318,7 @@ impl<'a> Session<'a> {
     fn leave_closed_backend(&mut self, backend: Backend, error: Option<SqlError>) -> SqlResult<Departure> {
         if self.relay.tracker.needs_sync() {
             self.unreported_requests = self.list_unreported_requests()?;
+            self.unreported_descriptions = std::mem::take(&mut self.relay.tracker.named_descriptions);
             self.record_boundary();
         }
         self.relay.restoration_batch_count = 0;
@@ -320,7 +334,7 @@ impl<'a> Session<'a> {
         {
             return Ok(departure);
         }
-        let is_server_ending = error.as_ref().is_none_or(|error| error.has_code(sqlstate::ADMIN_SHUTDOWN));
+        let is_server_ending = is_server_ending(&backend, error.as_ref());
         let tracker = &self.relay.tracker;
         let can_restart = backend.state.has_restartable_transaction()
             && !tracker.has_pending_requests()
@@ -352,7 +366,7 @@ impl<'a> Session<'a> {
             let bytes = requests.split_off(..message.size).ok_or_else(build_error)?;
             if matches!(
                 (message.tag, message.body),
-                (request::PARSE, [1..=255, ..]) | (request::CLOSE, [b'S', 1..=255, ..])
+                (request::PARSE, [1..=255, ..]) | (request::CLOSE | request::DESCRIBE, [b'S', 1..=255, ..])
             ) {
                 unreported.0.extend(bytes);
             }

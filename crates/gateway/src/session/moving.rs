@@ -3,13 +3,14 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use branchline_session_protocol::LOGIN_IDENTITY_PARAMETER;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::{Departure, Session};
-use crate::backend::Backend;
+use crate::backend::{Backend, InternalRequests};
 use crate::directory::{Route, SessionRoute, Target};
 use crate::drain::build_eviction_error;
-use crate::protocol::{Messages, SqlResult, request, sqlstate};
+use crate::protocol::{Messages, SqlError, SqlResult, request, sqlstate};
 
 const NOTIFICATION_DRAIN_TIMEOUT: Duration = Duration::from_secs(1);
 /// The old server can be hung. Without its answer, the new one accepts fewer types for a statement's parameters.
@@ -204,6 +205,14 @@ impl Session<'_> {
             Some(backend) => backend,
             None => self.observe_client(Backend::open(target.clone(), &self.login.clone()), || ()).await?,
         };
+        let identities = [&departure.parameters, &backend.parameters].map(|map| map.get(LOGIN_IDENTITY_PARAMETER));
+        if let [Some(previous), Some(current)] = identities
+            && previous != current
+            && target.branch == departure.target.branch
+        {
+            let message = "the name of the session's database or login role is now another's";
+            return Err(SqlError::create_fatal(sqlstate::INVALID_AUTHORIZATION, message));
+        }
         let mut requests = backend.build_restoration(state, self.gateway.directory.may_be_standby(target));
         let is_awaited = std::mem::take(&mut self.handle.activity.lock().is_lock_transfer_awaited);
         if target.branch == departure.target.branch && (is_awaited || is_holding_locks) {
@@ -214,14 +223,31 @@ impl Session<'_> {
             backend.peer.send_messages(&requests.messages).await?;
             self.relay.restoration_batch_count = requests.batch_count;
         } else {
-            if !self.unreported_requests.0.is_empty() {
-                requests.messages.0.extend(&self.unreported_requests.0);
-                requests.end_batch();
-            }
             self.observe_client(backend.run_requests(&requests), || ()).await?.check_success()?;
-            self.unreported_requests = Messages::default();
+            self.repeat_unreported_requests(&mut backend).await?;
         }
         Ok(backend)
+    }
+
+    /// PostgreSQL takes the types of a new `Parse` for the statement's original ones, so the gateway compares them.
+    async fn repeat_unreported_requests(&mut self, backend: &mut Backend) -> SqlResult<()> {
+        if self.unreported_requests.0.is_empty() {
+            return Ok(());
+        }
+        let mut requests = InternalRequests::default();
+        requests.messages.0.extend(&self.unreported_requests.0);
+        requests.end_batch();
+        let mut result = self.observe_client(backend.run_requests(&requests), || ()).await?;
+        let descriptions = std::mem::take(&mut result.descriptions);
+        result.check_success()?;
+        if descriptions != self.unreported_descriptions {
+            return Err(SqlError::create_fatal(
+                sqlstate::FEATURE_NOT_SUPPORTED,
+                "a prepared statement has other types",
+            ));
+        }
+        self.unreported_requests = Messages::default();
+        Ok(())
     }
 
     async fn complete_move(&mut self, departure: &mut Departure, mut backend: Backend) -> SqlResult<Backend> {
@@ -263,7 +289,7 @@ impl Session<'_> {
     ) -> SqlResult<()> {
         let mut messages: Messages = std::mem::take(&mut backend.undelivered);
         // A backend that was opened before the promotion reports its end with the next response.
-        for (name, value) in backend.parameters.iter().filter(|(name, _)| *name != b"in_hot_standby") {
+        for (name, value) in backend.iterate_client_parameters().filter(|(name, _)| *name != b"in_hot_standby") {
             if known_parameters.get(name) != Some(value) {
                 messages.put_parameter_status(name, value);
             }

@@ -1,6 +1,6 @@
 //! Leaves a replica that lags or is lost, and takes its unanswered requests to another server.
 
-use super::{Departure, Session};
+use super::{Departure, Session, is_server_ending};
 use crate::backend::Backend;
 use crate::control::SwapState;
 use crate::directory::{SessionRoute, Target};
@@ -43,6 +43,8 @@ impl Session<'_> {
             && backend.state.blocking_reason.is_none()
             && self.can_repeat_lost_requests(backend)
             && self.gateway.directory.find_replica(&backend.target).is_none_or(|replica| !replica.is_reachable)
+            // The unread bytes can announce an external effect.
+            && !backend.peer.is_socket_readable()
     }
 
     /// A request can be what crashes its servers, so it is repeated once.
@@ -55,8 +57,7 @@ impl Session<'_> {
         if error.as_ref().is_some_and(|error| error.has_code(sqlstate::STALE_ROUTE)) {
             return self.leave_refusing_replica(backend);
         }
-        let is_server_ending = error.as_ref().is_none_or(|error| error.has_code(sqlstate::ADMIN_SHUTDOWN));
-        if is_server_ending && self.can_repeat_lost_requests(&backend) {
+        if is_server_ending(&backend, error.as_ref()) && self.can_repeat_lost_requests(&backend) {
             self.lost_request_position = Some(self.relay.tracker.get_answered_position());
             self.handle.route.avoid_primary();
             self.rewind_reads();

@@ -56,9 +56,10 @@ impl SpareBackend {
     /// Returns `None` if the backend is for another target, could not be prepared, or has ended since.
     async fn wait_for_backend(self, target: &Target) -> Option<Backend> {
         let spare = (self.target == *target).then_some(self)?;
-        let mut backend = spare.task.await.ok()?.ok()?;
+        let backend = spare.task.await.ok()?.ok()?;
         // An unused backend sends nothing but its last error.
-        backend.peer.receive_bytes().now_or_never().is_none().then_some(backend)
+        let has_input = backend.peer.has_unaccepted_bytes() || backend.peer.is_socket_readable();
+        (!has_input).then_some(backend)
     }
 
     /// Like `wait_for_backend`, but it waits for no other session's preparation.

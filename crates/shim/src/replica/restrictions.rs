@@ -96,6 +96,10 @@ pub unsafe fn check_utility_statement(statement: *mut sys::Node) {
         if !get_server().is_replica() || statement.cast::<sys::NodeTag>().read() != sys::T_CopyStmt {
             return;
         }
+        let is_external = !sys::CopyStmt::filename.read_value(statement.cast()).is_null();
+        if is_external && !crate::session_state::announce_external_effect() {
+            refuse_action("use a file or a program while the gateway is unreachable,");
+        }
         let name = sys::CopyStmt::relation.read_value(statement.cast());
         let find_table = || sys::RangeVarGetRelidExtended(name, sys::AccessShareLock, 0, None, std::ptr::null_mut());
         if !name.is_null() && sys::get_rel_persistence(find_table()) as u8 == b'u' {

@@ -141,7 +141,10 @@ pub fn replace_transferred_locks(locks: &[RelationLock], is_awaited: bool) {
 
 /// The session is not idle while its statement runs on the previous server.
 pub fn disable_idle_timeout_of_holder() {
-    if TRANSFERRED_LOCKS.with_borrow(|locks| !locks.is_empty()) {
+    // A spare backend is idle while its client works on the old server. Its last restoration follows the promotion.
+    let is_spare =
+        crate::postgres::is_in_recovery() && crate::server::find_server().is_some_and(|server| !server.is_replica());
+    if is_spare || TRANSFERRED_LOCKS.with_borrow(|locks| !locks.is_empty()) {
         // SAFETY: PostgreSQL has just started the timeout, if it is set.
         unsafe { sys::disable_timeout(sys::IDLE_SESSION_TIMEOUT, false) };
     }

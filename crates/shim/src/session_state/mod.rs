@@ -9,6 +9,7 @@ mod blocking;
 mod builtin;
 mod channels;
 mod cursors;
+mod external_effects;
 mod libraries;
 mod lock_summary;
 mod locks;
@@ -31,6 +32,7 @@ use branchline_types::BranchId;
 pub use self::blocking::{check_seed, record_finished_write};
 pub use self::channels::finish_notifications;
 pub use self::cursors::has_shared_snapshot;
+pub use self::external_effects::announce_external_effect;
 pub use self::sequences::{discard_outdated_sequence_caches, record_setval};
 use crate::errors::{FEATURE_NOT_SUPPORTED, raise_error};
 use crate::login_origin::{find_state_key, get_session_keys, is_report_token};
@@ -159,8 +161,13 @@ fn authenticate_restoration(restoration: Restoration) -> Option<Restoration> {
 
 /// After an error `output` ends the process, so a skipped destructor or a partial state has no effect.
 fn restore_state() {
-    // SAFETY: the timeout is the session's own, and applies to the client's statements only.
-    unsafe { sys::disable_timeout(sys::STATEMENT_TIMEOUT, false) };
+    // SAFETY: the timeouts are the session's own, and apply to the client's statements and transactions only.
+    unsafe {
+        sys::disable_timeout(sys::STATEMENT_TIMEOUT, false);
+        if !sys::IsTransactionBlock() {
+            sys::disable_timeout(sys::TRANSACTION_TIMEOUT, false);
+        }
+    }
     let Some(restoration) = receive_restoration().and_then(authenticate_restoration) else {
         raise_error(sys::FATAL, FEATURE_NOT_SUPPORTED, "only a gateway can restore a session's state".to_owned())
     };

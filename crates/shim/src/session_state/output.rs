@@ -4,22 +4,24 @@
 
 use std::cell::Cell;
 use std::ffi::{c_char, c_int};
-use std::sync::OnceLock;
+use std::sync::{Once, OnceLock};
 
 use branchline_session_protocol::{
-    ErrorMark, FAILED_TRANSACTION_QUERY, FORCED_ROLLBACK_MESSAGE, MAX_REPORT_MESSAGE_BYTES, REPORT_TAG, RESTORE_QUERY,
-    encode_forced_rollback_error, encode_message,
+    ErrorMark, FAILED_TRANSACTION_QUERY, FORCED_ROLLBACK_MESSAGE, LOGIN_IDENTITY_PARAMETER, MAX_REPORT_MESSAGE_BYTES,
+    REPORT_TAG, RESTORE_QUERY, encode_forced_rollback_error, encode_message,
 };
 
 use super::{collect_changes, cursors, is_running_query, statements, type_names};
 use crate::errors::{ADMIN_SHUTDOWN, SERIALIZATION_FAILURE, has_field, raise_error};
 use crate::outcome;
+use crate::postgres::read_global;
 use crate::postgres::sys::{self, PQcommMethods};
 use crate::reply_filter::{ERROR_RESPONSE, READY_FOR_QUERY, replace_put_message};
 
 const PARSE_COMPLETE: u8 = b'1';
 const CLOSE_COMPLETE: u8 = b'3';
 const COMMAND_COMPLETE: u8 = b'C';
+const PARAMETER_STATUS: u8 = b'S';
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum OutputState {
@@ -45,6 +47,14 @@ pub fn intercept_messages() {
 /// [`REPORT_TAG`] says what it means.
 pub fn send_empty_report() {
     send_message(REPORT_TAG, &[]);
+    flush_messages();
+}
+
+pub fn send_parameter(name: &[u8], value: &str) {
+    send_message(PARAMETER_STATUS, &[name, b"\0", value.as_bytes(), b"\0"].concat());
+}
+
+pub fn flush_messages() {
     // SAFETY: PostgreSQL flushes after each notice too.
     unsafe { PQcommMethods::flush.read_value(sys::PqCommMethods.cast_mut()).expect("a connection can flush")() };
 }
@@ -103,6 +113,12 @@ fn send_report(status: &[u8]) {
     if STATE.get() == OutputState::FailedRestoration {
         raise_error(sys::FATAL, ADMIN_SHUTDOWN, "the session's state could not be restored".to_owned());
     }
+    static FIRST_REPORT: Once = Once::new();
+    FIRST_REPORT.call_once(|| {
+        // SAFETY: the login has finished, so the role is known.
+        let role = unsafe { sys::GetAuthenticatedUserId() };
+        send_parameter(LOGIN_IDENTITY_PARAMETER, &format!("{}/{role}", read_global!(MyDatabaseId)));
+    });
     if status == b"I" {
         STATE.set(OutputState::Normal);
         super::locks::disable_idle_timeout_of_holder();

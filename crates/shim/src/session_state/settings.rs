@@ -322,4 +322,8 @@ pub fn restore_placeholders(names: &[CString]) {
 pub fn restore_settings(settings: &[Setting]) {
     list_session_settings().iter().rev().for_each(|setting| assign_value(setting, None, setting.source));
     settings.iter().for_each(|setting| assign_value(setting, Some(&setting.value), setting.source));
+    // `session_authorization` has just set `role` to `none`, which the session has reset since.
+    if let Some(last_setting) = settings.last().filter(|setting| *setting.name == *c"session_authorization") {
+        assign_value(&Setting { name: c"role".into(), ..last_setting.clone() }, None, last_setting.source);
+    }
 }

@@ -44,6 +44,7 @@ impl StepRunner {
             cee_scape::call_with_sigsetjmp(false, |jump_buffer| {
                 sys::PG_exception_stack = ptr::from_ref(jump_buffer).cast_mut().cast();
                 sys::StartTransactionCommand();
+                sys::disable_timeout(sys::TRANSACTION_TIMEOUT, false);
                 sys::XactReadOnly = true;
                 // A standby refuses a serializable snapshot.
                 sys::XactIsoLevel = sys::XACT_READ_COMMITTED;
