@@ -12,6 +12,9 @@ there. We rejected the full check of `metadata restore`, because one lost layer 
 the check at every start, because one lost object would then stop all uploads. So such a copy at the bucket's own address is
 still judged by the token alone.
 
+The first version required every `ManifestRecord`, but those of split shards outlive their objects. The format fixture of
+204a753 showed that.
+
 **Cost.** One `HEAD` request for each manifest and archive when the location changes.
 
 **Tests.** `copy_without_uploads_of_the_shutdown_is_refused`.

@@ -3,12 +3,12 @@
 //! etcd records the location that a controller has used. Another location can be a second path to that bucket, a copy to
 //! which the whole cluster has moved, or a mistake. The metadata backups tell them apart.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 use std::time::Duration;
 
 use branchline_log::format_archive_path;
 use branchline_metadata::records::{
-    ArchiveRecord, BackupConfirmationRecord, BucketLocationRecord, ClusterRecord, ManifestRecord,
+    ArchiveRecord, BackupConfirmationRecord, BucketLocationRecord, ClusterRecord, ManifestRecord, ShardMapRecord,
 };
 use branchline_metadata::{Metadata, Revision, Transaction};
 use branchline_metadata_backup::find_latest_sequence;
@@ -110,11 +110,19 @@ pub async fn has_confirmed_backup(
     Ok(latest.is_some_and(|latest| (latest.restore_count, latest.revision) >= (cluster.restore_count, min_revision)))
 }
 
+/// The record of a shard that was split can name a deleted manifest, so only those that a shard would open count.
 async fn list_recorded_objects(metadata: &Metadata) -> Result<HashSet<String>> {
     let archives = metadata.list_known_records::<ArchiveRecord>(&()).await?;
     let manifests = metadata.list_known_records::<ManifestRecord>(&()).await?;
-    let roots = archives.iter().map(|archive| format_archive_path(archive.branch, &archive.root).to_string());
-    Ok(roots.chain(manifests.into_iter().map(|manifest| manifest.value.object)).collect())
+    let maps = metadata.list_known_records::<ShardMapRecord>(&()).await?;
+    let shards: HashMap<_, _> = maps.iter().map(|map| (map.database, &map.shards)).collect();
+    let mut paths: HashSet<_> =
+        archives.iter().map(|archive| format_archive_path(archive.branch, &archive.root).to_string()).collect();
+    for records in manifests.chunk_by(|left, right| left.branch == right.branch) {
+        let shards = shards.get(&records[0].branch.get_database()).into_iter().copied().flatten();
+        paths.extend(shards.filter_map(|shard| Some(shard.find_manifest(records)?.object.clone())));
+    }
+    Ok(paths)
 }
 
 /// Requires the last object of each WAL archive, and each manifest. The token does not follow a stopping node's uploads.
