@@ -19,4 +19,5 @@ equal texts mean an unchanged value would miss a mistake within the rounding; SQ
 **Cost.** One more parse of each such value. An updated row with an inexact value in an unchanged column needs `--merge --keep`.
 
 **Tests.** `reversal_restores_text_of_xml_value`, `merge_keeps_text_of_later_xml_value`, `reversal_restores_text_of_xml_array_element`,
-`reversal_restores_value_whose_text_is_rounded` and `kept_column_keeps_value_whose_text_is_rounded`.
+`reversal_restores_value_whose_text_is_rounded` and `kept_column_keeps_value_whose_text_is_rounded`. The seeded
+`random_reversals_restore_stored_bytes` compares bytes across table trees, types, and the settings of an owner.

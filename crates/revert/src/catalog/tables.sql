@@ -13,6 +13,11 @@ WITH RECURSIVE type_parts (type, part, is_base) AS (
       OR part >= 16384 AND typtype = 'b' AND typinput <> 'array_in'::regproc) AS has_inexact_texts,
     bool_and(typsend <> 0 AND part <> 'xml'::regtype) AS has_binary_format
   FROM type_parts JOIN pg_type t ON t.oid = part GROUP BY type
+), unlogged_partitions AS MATERIALIZED (
+  -- Those without heap records in the WAL. `pg_partition_tree` would lock all partitions.
+  SELECT oid, relpersistence, relid::oid AS ancestor FROM pg_class, pg_partition_ancestors(oid)
+  WHERE relispartition AND relkind IN ('r', 'f')
+    AND (relpersistence = 'u' OR relam NOT IN (SELECT oid FROM pg_am WHERE amhandler = 'heap_tableam_handler'::regproc))
 )
 SELECT json_build_object(
   'oid', c.oid::int8, 'name', format('%I.%I', nspname, c.relname), 'listed_name', nspname || '.' || c.relname,
@@ -38,9 +43,7 @@ SELECT json_build_object(
   'has_insert_trigger', EXISTS (
     -- The low bits of tgtype are ROW, BEFORE and INSERT.
     SELECT FROM pg_trigger WHERE tgtype & 7 = 7 AND c.relkind = 'p' AND pg_partition_root(tgrelid) = root),
-  'has_unlogged_partition', c.relkind = 'p' AND EXISTS (
-    SELECT FROM pg_partition_tree(root) JOIN pg_class p ON p.oid = relid
-    WHERE isleaf AND (p.relpersistence = 'u' OR p.relam NOT IN (SELECT oid FROM pg_am WHERE amhandler = 'heap_tableam_handler'::regproc))),
+  'has_unlogged_partition', c.relkind = 'p' AND root IN (SELECT ancestor FROM unlogged_partitions),
   'is_extension_member', EXISTS (SELECT FROM pg_depend WHERE classid = 'pg_class'::regclass AND objid = ANY (lineage) AND deptype = 'e'),
   'is_hypertable', c.oid = ANY ($2),
   'is_compressed', c.oid = ANY ($3) OR EXISTS (
@@ -73,9 +76,8 @@ SELECT json_build_object(
         AND (amopfamily, amoplefttype, amoprighttype, amopstrategy) = (opcfamily, opcintype, opcintype, 3))
     SELECT json_build_object(
       'name', conname, 'role', role, 'is_match_full', is_full, 'columns', array_agg(own.attname ORDER BY position),
-      'unlogged_children', ARRAY(
-        SELECT oid::int8 FROM pg_class WHERE oid = ANY (child || ARRAY(SELECT relid::oid FROM pg_partition_tree(child)))
-          AND relpersistence = 'u' ORDER BY 1),
+      'unlogged_children', CASE WHEN cc.relpersistence = 'u' THEN ARRAY[child::int8] ELSE ARRAY(
+        SELECT oid::int8 FROM unlogged_partitions WHERE cc.relkind = 'p' AND ancestor = child AND relpersistence = 'u' ORDER BY 1) END,
       'parent', json_build_object(
         'table', CASE WHEN pc.relkind = 'r' AND parent <> ALL ($2) THEN 'ONLY ' ELSE '' END || parent::regclass::text, 'owner', pc.relowner::int8,
         'oid', parent::int8, 'column_numbers', array_agg(parent_column ORDER BY position),
@@ -90,7 +92,7 @@ SELECT json_build_object(
       JOIN pg_class pc ON pc.oid = parent JOIN pg_attribute pa ON (pa.attrelid, pa.attnum) = (parent, parent_column) JOIN pg_operator po ON po.oid = parent_operator
       JOIN pg_class cc ON cc.oid = child JOIN pg_attribute ca ON (ca.attrelid, ca.attnum) = (child, child_column) JOIN pg_operator co ON co.oid = child_operator,
       format('d.c%s::%s', position - 1, format_type(own.atttypid, own.atttypmod)) input
-    GROUP BY keys.oid, conname, role, is_full, parent, child, pc.relkind, pc.relowner, cc.relkind, cc.relowner ORDER BY keys.oid, role)
+    GROUP BY keys.oid, conname, role, is_full, parent, child, pc.relkind, pc.relowner, cc.relkind, cc.relpersistence, cc.relowner ORDER BY keys.oid, role)
 )::text
 FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace JOIN pg_database ON datname = current_database(),
   LATERAL (SELECT ARRAY(
