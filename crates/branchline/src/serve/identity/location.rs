@@ -51,17 +51,21 @@ impl LocationCheck {
         }
         match other_location {
             _ if !self.is_controller => Ok(()),
-            Some(_) => self.replace_location(objects).await,
+            Some(_) => self.replace_location(objects, cluster).await,
             None => self.metadata.put_record(&self.location).await,
         }
     }
 
     /// Fails if a node has used the recorded location since `objects` was copied from there.
-    async fn replace_location(&self, objects: &dyn ObjectStore) -> Result<()> {
+    async fn replace_location(&self, objects: &dyn ObjectStore, cluster: &ClusterRecord) -> Result<()> {
         loop {
             let token = async {
                 let token = require_token(&self.metadata, objects).await?;
-                require_recorded_objects(&self.metadata, objects).await.map(|()| token)
+                // Otherwise nothing was uploaded since a restore, whose operator can have accepted lost objects.
+                if token.as_ref().is_some_and(|token| token.restore_count == cluster.restore_count) {
+                    require_recorded_objects(&self.metadata, objects).await?;
+                }
+                Ok::<_, Error>(token)
             };
             let token = token
                 .await
