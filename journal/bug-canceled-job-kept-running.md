@@ -13,3 +13,6 @@ option. It needs a further record and a watch for each job, and gives the same g
 **Cost.** A job cannot be canceled while its agent is unreachable and its server is not replaced.
 
 **Tests.** `job_that_is_reported_as_canceled_does_not_commit`.
+
+**Failed attempt.** The first version compared the primary with the epoch's `writer`, which a handover keeps. So `job cancel` failed after any swap, as an
+independent test found (`job_can_be_canceled_after_swap`). It now requires a running primary.

@@ -11,3 +11,6 @@
 **Cost.** A reset lasts as long as that upload.
 
 **Tests.** `undeleted_branch_keeps_unlogged_rows_after_reset` and `branch_deleted_during_route_change_keeps_unlogged_rows`.
+
+**Failed attempt.** The first version asked only the epoch's `writer`, which after a swap is the predecessor, so it fenced a swapped server
+(`reset_after_swap_keeps_unlogged_rows_for_undelete`). It now asks every server of the branch that has a status.

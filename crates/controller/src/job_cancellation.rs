@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use branchline_jobs::CancelJob;
 use branchline_metadata::Transaction;
-use branchline_metadata::records::{ComputeRecord, DatabaseRecord, LogRecord};
+use branchline_metadata::records::{ComputeRecord, ComputeState, DatabaseRecord, LogRecord};
 use branchline_types::{Error, ErrorKind, Result};
 
 use crate::controller::Controller;
@@ -62,9 +62,12 @@ async fn stop_job(controller: &Controller, database: &DatabaseRecord, record: &O
     let compute = controller.metadata.get_record::<ComputeRecord>(&branch).await?;
     let log = controller.metadata.get_required::<LogRecord>(&branch).await?;
     let primary = compute.as_ref().map(|compute| compute.get_primary());
-    if log.get_open_epoch().is_some_and(|epoch| primary.is_none_or(|primary| primary.id != epoch.writer)) {
+    // A running primary has taken over the log. The epoch's `writer` does not tell, because a handover keeps it.
+    let status = primary.and_then(|primary| controller.compute_statuses.get_record(&(branch, primary.id)));
+    let is_running = status.is_some_and(|status| matches!(status.state, ComputeState::Running { .. }));
+    if log.get_open_epoch().is_some() && !is_running {
         return Err(Error::unavailable(
-            "the job is not canceled, because its branch's previous server is not fenced yet",
+            "the job is not canceled, because its branch's server is still starting or stopping",
         ));
     }
     if let Some(primary) = primary {

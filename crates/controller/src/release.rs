@@ -8,6 +8,7 @@ use std::time::Duration;
 use branchline_metadata::records::{ComputeRecord, ComputeStatusRecord, LogRecord};
 use branchline_rpc::calls::agent::{StopCompute, StopProgress};
 use branchline_types::{BranchId, DatabaseId, Error, Result, ResultExt};
+use futures::future::join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -29,6 +30,14 @@ pub struct UnreleasedLog {
     has_stopped: bool,
 }
 
+/// Returns `None` if the server's agent does not answer.
+async fn request_stop(controller: &Controller, status: &ComputeStatusRecord) -> Option<StopProgress> {
+    if !controller.is_reachable(&status.node) {
+        return None;
+    }
+    controller.call_node(&status.node, &StopCompute { compute: status.id }, AGENT_TIMEOUT).await.ok()
+}
+
 /// Waits while the unassigned server of `branch` stops cleanly, because a fence would lose its unlogged rows.
 pub async fn wait_for_clean_stop(
     controller: &Controller,
@@ -38,24 +47,20 @@ pub async fn wait_for_clean_stop(
     let (metadata, start_time) = (&controller.metadata, Instant::now());
     loop {
         let Some(log) = metadata.get_record::<LogRecord>(&branch).await? else { return Ok(None) };
-        let Some(writer) = log.get_open_epoch().map(|epoch| epoch.writer) else { return Ok(None) };
+        if log.get_open_epoch().is_none() {
+            return Ok(None);
+        }
         if start_time.elapsed() > STOP_START_TIMEOUT {
-            // The branch was undeleted, or is live.
+            // The epoch's `writer` does not identify the server, because a handover keeps it. A server is assigned before it
+            // has a status, so this order of the reads stops none of a branch that is undeleted meanwhile.
+            let statuses = metadata.list_records::<ComputeStatusRecord>(&branch).await?;
             if metadata.get_record::<ComputeRecord>(&branch).await?.is_some() {
                 return Ok(None);
             }
-            let progress = match metadata.get_record::<ComputeStatusRecord>(&(branch, writer)).await? {
-                None => Some(StopProgress::Stopped),
-                Some(status) if !controller.is_reachable(&status.node) => None,
-                Some(status) => {
-                    controller.call_node(&status.node, &StopCompute { compute: writer }, AGENT_TIMEOUT).await.ok()
-                }
-            };
-            if progress != Some(StopProgress::ShuttingDown) || start_time.elapsed() > max_duration {
-                return Ok(Some(UnreleasedLog {
-                    log: log.value,
-                    has_stopped: progress == Some(StopProgress::Stopped),
-                }));
+            let replies = join_all(statuses.iter().map(|status| request_stop(controller, status))).await;
+            if !replies.contains(&Some(StopProgress::ShuttingDown)) || start_time.elapsed() > max_duration {
+                let has_stopped = replies.iter().all(|reply| *reply == Some(StopProgress::Stopped));
+                return Ok(Some(UnreleasedLog { log: log.value, has_stopped }));
             }
         }
         sleep(POLL_INTERVAL).await;

@@ -307,9 +307,10 @@ impl<'a> SourcePositions<'a> {
             }
             let databases = self.list_database_counterparts(database.oid, Some(&database.name));
             let can_be_replaced = |(key, other): &(SequenceKey, &Sequence)| {
-                let is_replaceable = match sequence.default_column_hashes.is_empty() {
-                    true => !kept_default_keys.contains(key),
-                    false => other.default_column_hashes.is_empty() && !kept_keys.contains(key),
+                // Some applications have each table's sequence outside any default, so one that is kept there is no evidence.
+                let is_replaceable = match other.default_column_hashes.is_empty() {
+                    true => !kept_keys.contains(key),
+                    false => sequence.default_column_hashes.is_empty() && !kept_default_keys.contains(key),
                 };
                 let position = (sequence.last_value, true);
                 is_replaceable
@@ -397,7 +398,7 @@ mod tests {
         };
         for (old_has_default, is_old_kept, new_has_default, new_value, is_refused) in [
             (false, false, false, 200, true),
-            (false, true, false, 200, true),
+            (false, true, false, 200, false),
             (false, false, true, 200, true),
             (true, false, false, 200, true),
             (false, false, false, 100, false),

@@ -47,7 +47,7 @@ fn describe_cause(cause: LossCause) -> &'static str {
 fn lacks_test_capacity(controller: &Controller, current: &ComputeRecord) -> bool {
     let priority = Priority::from_record(controller, current);
     priority != Priority::Production
-        && !controller.has_endpoint(current.branch)
+        && current.get_replacement().is_none()
         && placement::choose_compute_agent(controller, priority, None)
             .is_err_and(|error| error.kind == ErrorKind::Refused)
 }
@@ -57,7 +57,9 @@ async fn stop_lost_server(controller: &Controller, current: &Versioned<ComputeRe
     tracing::warn!(branch = %current.branch, "stopping a lost test branch's server, for which no host has capacity");
     // The fence comes first, because only the assignment makes this step repeat.
     let log = controller.metadata.get_required::<LogRecord>(&current.branch).await?;
-    if log.get_open_epoch().is_some_and(|epoch| epoch.writer == current.get_primary().id) {
+    // With an unchanged assignment, no later server has opened that epoch.
+    let latest = controller.metadata.get_record::<ComputeRecord>(&current.branch).await?;
+    if log.get_open_epoch().is_some() && latest.is_some_and(|latest| latest.revision == current.revision) {
         controller.log.fence_writer(&log).await?;
     }
     let log = controller.metadata.get_required::<LogRecord>(&current.branch).await?;
