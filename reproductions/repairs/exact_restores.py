@@ -227,3 +227,19 @@ def check_table_that_timescaledb_lists_is_not_restored(context):
         assert_failure(result, REFUSED_EXIT_CODE, "an extension manages it")
     else:
         assert_true("it refers to a hypertable" in str(result.value), f"{result} {result.value}")
+
+
+@define_case(timeout_seconds=120)
+def check_restored_sequence_stops_at_its_maximum(context):
+    """The key became bigint between the target and the drop. Trigger: its sequence then passed 2^31. Control: it did not."""
+    shop = start_with_orders(context)
+    xid = commit_mistake(context, shop, "UPDATE orders SET total = 0")
+    next_id = 3_000_000_000 if context.should_inject_fault else 20_000
+    shop.run_writes(
+        "ALTER TABLE orders ALTER id TYPE bigint", f"ALTER SEQUENCE orders_id_seq AS bigint RESTART {next_id}"
+    )
+    shop.insert_orders(1)
+    shop.run_writes("DROP TABLE orders")
+    result = restore_table(shop, xid)
+    assert_equal(f"exit code of {result}", result.exit_code, 0)
+    assert_equal(f"exhaustion in {result.value}", "has no value left" in str(result.value), context.should_inject_fault)

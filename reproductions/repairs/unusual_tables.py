@@ -23,6 +23,9 @@ SCHEMAS = {
         ALTER TABLE orders ADD CONSTRAINT own_key FOREIGN KEY (id) REFERENCES kinds""",
     "default_partition": f"""{EVENTS}; CREATE TABLE others PARTITION OF events FOR VALUES IN (2, NULL);
         CREATE TABLE orders PARTITION OF events DEFAULT; INSERT INTO events VALUES (1, 1), (2, 2)""",
+    "subpartitions": f"""{EVENTS}; ALTER TABLE events ADD PRIMARY KEY (id); CREATE INDEX ON events (kind);
+        CREATE TABLE orders PARTITION OF events DEFAULT PARTITION BY RANGE (id); CREATE TABLE leaf PARTITION OF orders DEFAULT;
+        INSERT INTO events VALUES (1, 1)""",
     "hash_partition": """CREATE TABLE events (id int PRIMARY KEY) PARTITION BY HASH (id);
         CREATE TABLE orders PARTITION OF events FOR VALUES WITH (MODULUS 1, REMAINDER 0); INSERT INTO events VALUES (1)""",
     "expression_bounds": """CREATE EXTENSION citext; CREATE TABLE events (name citext, day timestamptz)

@@ -5,7 +5,7 @@ SELECT string_agg(key || ' = ' || CASE WHEN referenced_catalogs ? key
 FROM jsonb_each_text(CASE WHEN column_number = 0 THEN CASE catalog {rows} END END - (
     SELECT array_agg(attname::text) || '{relpages, reltuples, relallvisible, relallfrozen, relhasindex, relhasrules, relhastriggers,
         relhassubclass, relnatts, relchecks, relispopulated, reloptions, reltoastrelid, relrewrite, indcheckxmin, conindid, conparentid,
-        tgparentid, typdefault, prosrc, dathasloginevt, datcollversion, collversion, extcondition, rolpassword}'
+        connoinherit, tgparentid, typdefault, prosrc, dathasloginevt, datcollversion, collversion, extcondition, rolpassword}'
     FROM pg_attribute WHERE attrelid < 16384 AND attnum > 0 AND (
         atttypid = ANY ('{oid[], oidvector, int2[], int2vector, xid, pg_node_tree, aclitem[]}'::regtype[]::oid[])
         OR attname IN ('oid', 'relfilenode')) AND attrelid IN (SELECT fktable FROM pg_get_catalog_foreign_keys()))),

@@ -312,9 +312,9 @@ impl Plan {
         let remaining_objects = HashSet::<_>::from_iter(self.remaining_entries.iter().map(|entry| &entry.object));
         let unchanged =
             HashSet::<_>::from_iter(self.remaining_entries.iter().map(|entry| (&entry.object, &entry.definition)));
-        let is_other_relation =
-            |entry: &&Entry| !self.is_staged(entry) && entry.has_kind(&["TABLE", "INDEX", "CONSTRAINT"]);
-        let other_relations = HashSet::<_>::from_iter(entries.iter().filter(is_other_relation).map(|entry| entry.id));
+        // The dependencies of an inner attachment include the indexes of other ancestors, so only its statement tells the parent.
+        let inner_attachments =
+            ["ALTER TABLE ONLY", "ALTER INDEX"].map(|command| format!("{command} {}", self.schema_prefix));
         // A copy's foreign key would block the deletes of the table that it refers to, or lose rows by their cascade.
         let foreign_keys = HashSet::<_>::from_iter(
             entries.iter().filter(|entry| entry.has_kind(&["FK CONSTRAINT"])).map(|entry| entry.id),
@@ -328,7 +328,7 @@ impl Plan {
                 continue;
             }
             let joins_other_table = entry.has_kind(&["TABLE ATTACH", "INDEX ATTACH"])
-                && entry.dependencies.iter().any(|id| other_relations.contains(id));
+                && !inner_attachments.iter().any(|start| entry.definition.statements.trim_start().starts_with(start));
             let is_external = !self.is_staged(&entry) || joins_other_table || entry.has_kind(&["PUBLICATION TABLE"]);
             let needs_foreign_key = entry.dependencies.iter().chain([&entry.id]).any(|id| foreign_keys.contains(id));
             if remaining_objects.contains(&entry.object) {

@@ -12,7 +12,7 @@ use tokio_postgres::types::Type;
 use super::dependents::{create_dependents, describe_refusal};
 use super::parents::{BOUNDS_CONSTRAINT, prepare_attachment, restore_inheritance};
 use super::plan::{Plan, Subscription, Table};
-use super::sequences::advance_sequence;
+use super::sequences::{advance_sequence, is_lagging};
 use crate::session::{Session, SqlError, SqlResult};
 
 /// Other writers queue behind a lock request for this long. It is below their default `deadlock_timeout`.
@@ -208,10 +208,18 @@ pub async fn publish_tables(session: &Session, plan: &Plan, timeout_millis: u32)
 
     set_rewrite_flag(session, plan, false).await?;
     session.execute_statements(&plan.sequence_positions.join(";")).await?;
+    let mut warnings = Vec::new();
     for sequence in &plan.sequences {
         for value in &sequence.issued_values {
             let oid = session.query_json("SELECT $1::regclass::oid::text", &[(&sequence.name, Type::TEXT)]).await?[0];
             advance_sequence(session, oid, *value).await?;
+            if is_lagging(session, oid, *value).await? {
+                warnings.push(format!(
+                    "Sequence {} has no value left, because it had reached {value} before the drop. Widen it and its column, \
+                    and restart it after that value.",
+                    plan.replace_staging_schemas(&sequence.name)
+                ));
+            }
         }
     }
     let mut parent_keys = Vec::new();
@@ -220,6 +228,7 @@ pub async fn publish_tables(session: &Session, plan: &Plan, timeout_millis: u32)
     }
     let mut marker = create_dependents(session, plan).await?;
     marker.foreign_keys.extend(parent_keys);
+    marker.warnings.extend(warnings);
     plan.calls.verify_new_objects(session).await?;
     restore_trigger_states(session, plan).await?;
     for table @ Table { staged_name, .. } in &plan.tables {

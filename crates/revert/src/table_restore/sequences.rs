@@ -60,14 +60,14 @@ pub async fn list_reset_sequences<'a>(
     Ok(earlier.iter().filter(is_reset).collect())
 }
 
-async fn is_lagging(session: &Session, sequence: Oid, value: i64) -> SqlResult<bool> {
+pub async fn is_lagging(session: &Session, sequence: Oid, value: i64) -> SqlResult<bool> {
     let query = format!("SELECT EXISTS (SELECT FROM {LAGGING_SEQUENCE})::text");
     Ok(session.query_json(&query, &[(&sequence, Type::OID), (&value, Type::INT8)]).await?[0])
 }
 
-/// No other transaction may be able to call `nextval`.
+/// Stops at the sequence's bounds. No other transaction may be able to call `nextval`.
 pub async fn advance_sequence(session: &Session, sequence: Oid, value: i64) -> SqlResult<()> {
-    let statement = format!("SELECT setval(seqrelid, $2) FROM {LAGGING_SEQUENCE}");
+    let statement = format!("SELECT setval(seqrelid, least(greatest($2, seqmin), seqmax)) FROM {LAGGING_SEQUENCE}");
     Ok(session.client.query_typed(&statement, &[(&sequence, Type::OID), (&value, Type::INT8)]).await.map(drop)?)
 }
 
