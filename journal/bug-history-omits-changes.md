@@ -11,6 +11,9 @@
 |`history --table` gave the XID of a regular job that never wrote the table|A run has only its first XID|The search reads the stored batches up to the first one of that table|`history_separates_mistake_from_run_of_regular_job`|
 
 Any small transaction after a batch was rejected as the rule for a last batch: on a pooled connection, `--run` would revert an unrelated commit.
+The first version compared only the letters of each nested statement, and a model-run test of the fix showed the same effect with `id <= 2000` and
+`id = 9000`, and with a shared cascade. It now keeps operators, and also compares the client's request
+(`run_excludes_statement_with_other_operator`, `run_excludes_other_statement_with_same_cascade`).
 
 A script whose transactions all have under 20 rows is still not listed. At the server it equals an application that repeats one statement, so adding
 those up would make every such application a run.

@@ -13,6 +13,9 @@ column in all of its rows if one of them needed it.
 function. A text that fails gets a suffix with its row version's identity. It then equals no other version's value, so the existing
 merge rules treat it as changed, and writing it is a conflict. A mask for each row keeps the columns that it does not change.
 
+The check runs with the owner's settings, because parsing evaluates the domains inside an array or a composite. Its first version did not, and a
+model-run test found the refusal (`reversal_works_with_array_of_domain_whose_check_needs_search_path`).
+
 **Rejected.** Bytes alone would refuse a geometry whose bounding box is cached. `=` does not exist for every type. Assuming that
 equal texts mean an unchanged value would miss a mistake within the rounding; SQL has no hash of a value's bytes that could tell.
 

@@ -16,5 +16,9 @@ Each job had built its own session, and each had left out something else.
 
 `lc_monetary`, `xmloption` and `array_nulls` stay fixed, because the statement that evaluates the checks also parses the values.
 
+A model-run test found two refusals that the first version of the owner's settings had added. An unqualified `default_text_search_config` was set
+under the job's path, and is now qualified with the owner's. A superuser's setting of a library that loads later failed in the owner's function, so the
+session assigns names with a dot (`reversal_works_with_unqualified_text_search_configuration`, `reversal_works_with_superuser_setting_of_unloaded_library`).
+
 **Cost.** Users' SQL functions are not inlined in a job. Each table lock is a round trip on a local socket. If an owner's time zone
 or formats differ from the job's, a returned value that depends on them costs one more function call. None of these was measured.

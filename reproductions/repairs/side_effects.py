@@ -131,3 +131,19 @@ def check_branch_diff_is_empty_for_equal_partitions(context):
     context.open_connection(shop.get_branch_uri("test")).execute(creation)
     shop.run_writes(attachment if context.should_inject_fault else creation)
     assert_equal("changes", shop.cluster.require_command("branch", "diff", "shop/test")["changes"], [])
+
+
+@define_case(timeout_seconds=120)
+def check_table_restore_works_with_array_of_domain_whose_check_needs_search_path(context):
+    """A column is an array of a citext domain. Trigger: its check function names citext without a schema. Control: with it."""
+    type_name = "citext" if context.should_inject_fault else "public.citext"
+    shop = start_with_orders(
+        context,
+        f"""CREATE EXTENSION citext;
+        CREATE FUNCTION is_email(citext) RETURNS bool LANGUAGE plpgsql AS $$BEGIN RETURN $1 ~ '@'::{type_name}; END$$;
+        CREATE DOMAIN email AS citext CHECK (is_email(VALUE)); ALTER TABLE orders ADD recipients email[]""",
+        "UPDATE orders SET recipients = '{person@example.com}' WHERE id = 1",
+    )
+    result = restore_table(shop, "orders", commit_mistake(context, shop, "DROP TABLE orders"))
+    assert_equal(f"exit code of {result}", result.exit_code, 0)
+    assert_equal("rows with recipients", shop.run_writes("SELECT count(recipients) FROM orders"), [(1,)])

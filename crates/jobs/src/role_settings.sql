@@ -14,7 +14,23 @@ WITH stored (name, value, priority) AS (
   UNION ALL
   -- An application's own settings. Those of a loaded library can change the job's plans, or need a superuser.
   SELECT * FROM stored WHERE name LIKE '%.%' AND name NOT LIKE 'branchline.%' AND name NOT IN (SELECT lower(name) FROM pg_settings)
+), settings AS (
+  SELECT DISTINCT ON (name) name,
+    CASE name WHEN 'search_path' THEN concat_ws(', ', 'pg_catalog', nullif(btrim(value), ''), 'pg_temp') ELSE value END AS value
+  FROM candidates WHERE value IS NOT NULL ORDER BY name, priority DESC
+), identifiers AS (
+  SELECT name, array_agg(coalesce(replace(match[1], '""', '"'), lower(match[2])) ORDER BY position) AS parts
+  FROM settings, regexp_matches(value, '"((?:[^"]|"")+)"|([^\s,."]+)', 'g') WITH ORDINALITY matches (match, position)
+  WHERE name IN ('search_path', 'default_text_search_config') GROUP BY name
 )
-SELECT DISTINCT ON (name) name,
-  CASE name WHEN 'search_path' THEN concat_ws(', ', 'pg_catalog', nullif(btrim(value), ''), 'pg_temp') ELSE value END
-FROM candidates WHERE value IS NOT NULL ORDER BY name, priority DESC
+SELECT * FROM settings WHERE name <> 'default_text_search_config'
+UNION ALL (
+  -- This name is resolved when it is set, which can be under another path. Like a login, the session ignores an unknown one.
+  SELECT config.name, format('%I.%I', nspname, cfgname)
+  FROM identifiers config, identifiers path, cardinality(config.parts) part_count,
+    unnest(CASE part_count WHEN 1 THEN array_replace(path.parts, '$user', pg_get_userbyid($1)::text)
+      ELSE ARRAY[config.parts[part_count - 1]] END) WITH ORDINALITY schemas (name, position),
+    pg_namespace n JOIN pg_ts_config ON cfgnamespace = n.oid
+  WHERE config.name = 'default_text_search_config' AND path.name = 'search_path'
+    AND nspname = schemas.name AND cfgname = config.parts[part_count] AND has_schema_privilege($1, n.oid, 'USAGE')
+  ORDER BY position LIMIT 1)

@@ -83,13 +83,19 @@ pub struct TableStorage {
     pub toast_table: Option<Oid>,
 }
 
+struct PreparedOwner {
+    /// Its `OUTPUT_SETTINGS` differ from the session's.
+    has_other_output_settings: bool,
+    /// Assigns its settings with a dot. A library that loads later can reserve one for superusers, so the owner cannot run them.
+    custom_assignments: Option<String>,
+}
+
 pub struct Session {
     pub client: Client,
     pub database_name: String,
     storage_cache: RefCell<HashMap<Oid, Rc<TableStorage>>>,
-    /// Tells for each role whether its `OUTPUT_SETTINGS` differ from the session's.
-    prepared_owners: RefCell<HashMap<Oid, bool>>,
-    /// The quoted names of the settings that `apply_owner_settings` has ever changed.
+    prepared_owners: RefCell<HashMap<Oid, PreparedOwner>>,
+    /// The quoted names of the settings that an owner's values have ever replaced.
     owner_setting_names: RefCell<BTreeSet<String>>,
     /// The tables whose locks `lock_tables` did not get, with the latest failure last.
     contended_tables: RefCell<Vec<String>>,
@@ -124,8 +130,12 @@ impl Session {
     }
 
     pub async fn restore_settings(&self) -> SqlResult<()> {
+        self.execute_statements(&self.format_restoration()).await
+    }
+
+    fn format_restoration(&self) -> String {
         let resets: String = self.owner_setting_names.borrow().iter().flat_map(|name| ["RESET ", name, "; "]).collect();
-        self.execute_statements(&(resets + SETTINGS)).await
+        resets + SETTINGS
     }
 
     /// Locks each pair of a quoted table name and a mode, and makes each later wait of the transaction end after `timeout_millis`.
@@ -196,6 +206,12 @@ impl Session {
         Ok(())
     }
 
+    /// Like [`Self::apply_owner_settings`], but texts stay exact. Parsing a value runs the checks of the domains inside it.
+    pub async fn apply_parsing_settings(&self, owner: Oid) -> SqlResult<()> {
+        self.apply_owner_settings(owner).await?;
+        self.execute_statements("SET datestyle = ISO; SET intervalstyle = postgres; SET extra_float_digits = 1").await
+    }
+
     /// Enables [`Self::query_as_owner`]. It must run outside a transaction, so that a reversal changes no catalog.
     pub async fn prepare_owner(&self, owner: Oid) -> SqlResult<()> {
         if self.prepared_owners.borrow().contains_key(&owner) {
@@ -206,8 +222,10 @@ impl Session {
         let query = "SELECT $1::regrole::text, \
                 quote_literal(format('BEGIN PERFORM set_config(''search_path'', %L, true); RETURN QUERY EXECUTE $1 USING $2; END', \
                     min(value) FILTER (WHERE name = 'search_path'))), \
-                string_agg(format('SET %I = %L', name, value), ' ') FILTER (WHERE name <> 'search_path'), \
-                bool_or(lower(value) <> lower(current_setting(name))) FILTER (WHERE name = ANY ($4)) \
+                string_agg(format('SET %I = %L', name, value), ' ') FILTER (WHERE name <> 'search_path' AND name !~ '[.]'), \
+                bool_or(lower(value) <> lower(current_setting(name))) FILTER (WHERE name = ANY ($4)), \
+                string_agg(format('SET %I = %L', name, value), '; ') FILTER (WHERE name ~ '[.]'), \
+                coalesce(array_agg(quote_ident(name)) FILTER (WHERE name ~ '[.]'), '{}') \
             FROM unnest($2, $3) settings (name, value)";
         let parameters: [(&(dyn ToSql + Sync), _); _] = [
             (&owner, Type::OID),
@@ -226,13 +244,15 @@ impl Session {
             ALTER FUNCTION pg_temp.format_as_{owner} OWNER TO {role}"
         );
         self.execute_statements(&statements).await?;
-        self.prepared_owners.borrow_mut().insert(owner, row.get(3));
+        self.owner_setting_names.borrow_mut().extend(row.get::<_, Vec<String>>(5));
+        let prepared_owner = PreparedOwner { has_other_output_settings: row.get(3), custom_assignments: row.get(4) };
+        self.prepared_owners.borrow_mut().insert(owner, prepared_owner);
         Ok(())
     }
 
     /// Tells whether a time or a number can have another text inside [`Self::query_as_owner`] than outside.
     pub fn has_other_output_settings(&self, owner: Oid) -> bool {
-        self.prepared_owners.borrow()[&owner]
+        self.prepared_owners.borrow()[&owner].has_other_output_settings
     }
 
     /// Runs a statement that can call users' functions, such as casts and checks. `$1` is `values`, and each row is a `text[]`.
@@ -245,11 +265,16 @@ impl Session {
             "SELECT pg_temp.run_as_{owner}($1, $2) FROM pg_proc \
             WHERE oid = 'pg_temp.run_as_{owner}(text, text[])'::regprocedure AND prosecdef AND proowner = {owner}"
         );
+        let assignments = self.prepared_owners.borrow().get(&owner).and_then(|owner| owner.custom_assignments.clone());
+        if let Some(assignments) = assignments {
+            self.execute_statements(&assignments).await?;
+        }
         let rows = self.client.query_typed(&query, &[(&statement, Type::TEXT), (&values, Type::TEXT_ARRAY)]).await?;
         // Any `SET` or `RESET` would pass that code's announcements to the shim, so a function call clears them first.
         let statements = format!(
             "SELECT pg_catalog.set_config('{PREFETCH_BLOCKS_SETTING}', '', false), \
-                pg_catalog.set_config('{PREFETCH_KEYS_SETTING}', '', false); {SETTINGS}; CLOSE ALL"
+                pg_catalog.set_config('{PREFETCH_KEYS_SETTING}', '', false); {}; CLOSE ALL",
+            self.format_restoration()
         );
         self.execute_statements(&statements).await?;
         rows.iter().map(|row| Ok(row.try_get(0)?)).collect()

@@ -4,6 +4,7 @@ use std::cell::RefCell;
 use std::collections::BTreeMap;
 
 use branchline_types::{Error, Result};
+use foldhash::HashMap;
 use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
 use tokio_postgres::{SimpleQueryMessage, SimpleQueryRow};
@@ -14,7 +15,7 @@ use crate::collections::{LargeVec, collect_items};
 use crate::heap_records::Tid;
 use crate::mistake::Mistake;
 use crate::prefetch::{format_tid_condition, prefetch_blocks, prefetch_toast_values, split_by_blocks};
-use crate::session::{Row, Session, SqlResult, TID_PLAN, copy_row};
+use crate::session::{Row, Session, SqlError, SqlResult, TID_PLAN, copy_row};
 use crate::spool::{Spool, SpoolEntry};
 
 const MAX_CONCURRENT_SNAPSHOTS: usize = 4;
@@ -42,9 +43,38 @@ pub fn format_tid((block, offset): Tid) -> String {
     format!("({block},{offset})")
 }
 
-fn parse_version(row: &SimpleQueryRow) -> Option<(Tid, u32)> {
-    let (block, offset) = row.get(0)?.trim_matches(['(', ')']).split_once(',')?;
-    Some(((block.parse().ok()?, offset.parse().ok()?), row.get(1)?.parse().ok()?))
+fn parse_version(row: &SimpleQueryRow) -> Result<(Tid, u32)> {
+    let parse_fields = || {
+        let (block, offset) = row.get(0)?.trim_matches(['(', ')']).split_once(',')?;
+        Some(((block.parse().ok()?, offset.parse().ok()?), row.get(1)?.parse().ok()?))
+    };
+    parse_fields().ok_or_else(|| Error::internal("a row has no ctid or xmin"))
+}
+
+/// Returns for each visible version at the TIDs of `condition` the indexes of the columns whose texts do not reproduce its values.
+/// It is `None` for a table whose texts all do.
+async fn find_inexact_columns(
+    session: &Session,
+    table: &Table,
+    condition: &str,
+) -> SqlResult<Option<HashMap<(Tid, u32), Vec<usize>>>> {
+    let build_check =
+        |(index, column): (_, &Column)| Some((index, column.format_exactness_check(&column.quoted_name)?));
+    let (indexes, checks): (Vec<usize>, Vec<_>) = table.columns.iter().enumerate().filter_map(build_check).unzip();
+    if checks.is_empty() {
+        return Ok(None);
+    }
+    session.apply_parsing_settings(table.owner).await?;
+    let query =
+        format!("{TID_PLAN}; SELECT ctid, xmin, {} FROM ONLY {} WHERE {condition}", checks.join(", "), table.name);
+    let mut versions = HashMap::default();
+    for message in session.client.simple_query(&query).await? {
+        let SimpleQueryMessage::Row(row) = message else { continue };
+        let failures = indexes.iter().zip(2..).filter(|&(_, position): &(_, usize)| row.get(position) != Some("t"));
+        versions.insert(parse_version(&row)?, failures.map(|(&index, _)| index).collect());
+    }
+    session.restore_settings().await?;
+    Ok(Some(versions))
 }
 
 /// Calls `visit` with the index in `tids`, the `xmin` and the values of each visible version.
@@ -54,12 +84,8 @@ pub async fn read_versions(
     tids: impl Iterator<Item = Tid>,
     mut visit: impl FnMut(usize, u32, &[Option<&str>]) -> Result<()>,
 ) -> SqlResult<()> {
-    let build_check =
-        |(index, column): (_, &Column)| Some((index, column.format_exactness_check(&column.quoted_name)?));
-    let (checked_indexes, checks): (Vec<usize>, Vec<_>) =
-        table.columns.iter().enumerate().filter_map(build_check).unzip();
-    let texts = table.columns.iter().map(|column| column.format_text(&column.quoted_name));
-    let columns: String = texts.chain(checks).map(|expression| format!(", {expression}")).collect();
+    let columns: String =
+        table.columns.iter().map(|column| format!(", {}", column.format_text(&column.quoted_name))).collect();
     let mut tids: Vec<_> = tids.zip(0..).collect();
     tids.sort_unstable();
     for part in split_by_blocks(&mut tids, |((block, _), _)| *block) {
@@ -67,20 +93,23 @@ pub async fn read_versions(
         prefetch_blocks(session, table.oid, part_tids.clone().map(|(block, _)| block)).await?;
         prefetch_toast_values(session, table, 0..table.columns.len(), part_tids.clone()).await?;
         let condition = format_tid_condition(part_tids);
+        let inexact_columns = find_inexact_columns(session, table, &condition).await?;
         let query = format!("{TID_PLAN}; SELECT ctid, xmin{columns} FROM ONLY {} WHERE {condition}", table.name);
         let mut messages = std::pin::pin!(session.client.simple_query_raw(&query).await?);
         while let Some(message) = messages.try_next().await? {
             let SimpleQueryMessage::Row(row) = message else { continue };
-            let (tid, xmin) = parse_version(&row).ok_or_else(|| Error::internal("a row has no ctid or xmin"))?;
+            let (tid, xmin) = parse_version(&row)?;
             let mut values: Vec<_> = (2..row.len()).map(|index| row.try_get(index)).try_collect()?;
-            let results = checked_indexes.iter().zip(values.split_off(table.columns.len()));
-            let add_suffix = |index: usize| {
-                format!("{}{INEXACT_SEPARATOR}{} {tid:?} {xmin}", values[index].unwrap_or_default(), table.oid)
+            let inexact_indexes = match inexact_columns.as_ref().map(|versions| versions.get(&(tid, xmin))) {
+                None => &[][..],
+                Some(Some(indexes)) => indexes,
+                // The version has become visible between the two statements.
+                Some(None) => return Err(SqlError::Contention),
             };
-            let inexact_values: Vec<_> = results
-                .filter(|(_, result)| *result != Some("t"))
-                .map(|(&index, _)| (index, add_suffix(index)))
-                .collect();
+            let add_suffix = |&index: &usize| {
+                (index, format!("{}{INEXACT_SEPARATOR}{} {tid:?} {xmin}", values[index].unwrap_or_default(), table.oid))
+            };
+            let inexact_values: Vec<_> = inexact_indexes.iter().map(add_suffix).collect();
             for (index, text) in &inexact_values {
                 values[*index] = Some(text);
             }

@@ -133,21 +133,23 @@ impl Column {
         format!("{text}{}::{}", self.get_text_cast(), self.type_name)
     }
 
-    /// Returns a condition that `value` equals the result of parsing its text, unless every value of the type does.
+    /// Returns a condition that `value` equals the result of parsing its text, unless every value of the type does. It needs
+    /// [`Session::apply_parsing_settings`].
     pub fn format_exactness_check(&self, value: &str) -> Option<String> {
         if !self.has_inexact_texts || !self.get_text_cast().is_empty() {
             return None;
         }
         let (text, name) = (format_output(value), &self.base_type_name);
         let (stored, parsed) = (format!("ROW({value}::{name})"), format!("ROW(({text})::{name})"));
-        let mut condition = format!("record_image_eq({stored}, {parsed})");
+        let mut condition = format!("pg_catalog.record_image_eq({stored}, {parsed})");
         // The bytes can also have a cache, such as a geometry's bounding box.
         if self.has_binary_format {
-            condition += &format!(" OR record_send({stored}) = record_send({parsed})");
+            condition += &format!(" OR pg_catalog.record_send({stored}) = pg_catalog.record_send({parsed})");
         }
         let literal = name.replace('\'', "''");
         Some(format!(
-            "CASE WHEN num_nulls({value}) = 1 THEN true WHEN pg_input_is_valid({text}, '{literal}') THEN {condition} ELSE false END"
+            "CASE WHEN pg_catalog.num_nulls({value}) = 1 THEN true \
+            WHEN pg_catalog.pg_input_is_valid({text}, '{literal}') THEN {condition} ELSE false END"
         ))
     }
 }

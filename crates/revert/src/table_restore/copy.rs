@@ -13,7 +13,7 @@ use tokio_postgres::types::Type;
 
 use super::plan::Table;
 use crate::catalog::GENERATED_VALUE_PROBLEM;
-use crate::session::{Session, SqlResult};
+use crate::session::{Session, SqlResult, TID_PLAN};
 
 const MIN_RANGE_BLOCKS: u32 = 16;
 const MAX_RANGE_BLOCKS: u32 = 16_384;
@@ -37,7 +37,15 @@ async fn prepare_copy(session: &Session, statement: &str) -> SqlResult<Statement
 async fn require_exact_texts(source: &Session, table: &Table, rows: &str) -> SqlResult<()> {
     for column in &table.columns {
         let Some(check) = column.format_exactness_check(&column.quoted_name) else { continue };
-        if source.query_json(&format!("SELECT EXISTS (SELECT {rows} AND NOT ({check}))::text"), &[]).await?[0] {
+        let query = "SELECT relowner::text FROM pg_class WHERE oid = $1::regclass";
+        source
+            .apply_parsing_settings(source.query_json(query, &[(&table.original_name, Type::TEXT)]).await?[0])
+            .await?;
+        source.execute_statements(TID_PLAN).await?;
+        let is_inexact =
+            source.query_json(&format!("SELECT EXISTS (SELECT {rows} AND NOT ({check}))::text"), &[]).await?[0];
+        source.restore_settings().await?;
+        if is_inexact {
             return Err(Error::refused(format!(
                 "the text of a value of {}.{} does not reproduce that value; use `branchline restore`",
                 table.original_name, column.quoted_name
@@ -63,10 +71,10 @@ pub async fn copy_range(
     let query = format!("SELECT {values} {source_rows}");
     let names = columns.iter().map(|column| &column.quoted_name).join(", ");
     let column_list = if names.is_empty() { String::new() } else { format!("({names})") };
-    source.execute_statements("SET enable_seqscan = off").await?;
     if !table.has_binary_format {
         require_exact_texts(source, table, &source_rows).await?;
     }
+    source.execute_statements("SET enable_seqscan = off").await?;
     let query_owner = "SELECT relowner FROM pg_class WHERE oid = $1::regclass";
     let owner = target.client.query_typed_one(query_owner, &[(&target_name, Type::TEXT)]).await?.get(0);
     target.execute_statements(&format!("SET {COPY_ROLE_SETTING} = {owner}")).await?;
