@@ -1,0 +1,26 @@
+"""Reads on a replica while the primary maintains an index."""
+
+from reproductions.harness import assert_equal, define_case, run_statement
+from reproductions.replicas.answers import start_database
+
+CREATE_ITEMS = "CREATE TABLE items (id int PRIMARY KEY); INSERT INTO items SELECT generate_series(1, 5000); ANALYZE"
+
+
+@define_case(timeout_seconds=180)
+def check_single_read_survives_concurrent_reindex(context):
+    """Clients read one row outside a transaction. Trigger: REINDEX CONCURRENTLY on the primary."""
+    database, uri = start_database(context, 1, CREATE_ITEMS)
+    writer = context.open_connection(database.writes_uri)
+
+    def read_row(connection):
+        connection.execute("SELECT * FROM items WHERE id = 7", prepare=False)
+
+    clients = context.start_clients(uri, [read_row] * 6)
+    statement = "REINDEX INDEX CONCURRENTLY items_pkey" if context.should_inject_fault else "ANALYZE items"
+    for _ in range(300):
+        run_statement(writer, statement)
+        if clients.failures:
+            break
+    clients.stop_threads()
+    assert_equal("failed reads", clients.failures, [])
+    return f"{len(clients.completion_times)} reads"
