@@ -17,4 +17,4 @@ The first version required every `ManifestRecord`, but those of split shards out
 
 **Cost.** One `HEAD` request for each manifest and archive when the location changes.
 
-**Tests.** `copy_without_uploads_of_the_shutdown_is_refused`.
+**Tests.** `copy_without_uploads_of_the_shutdown_is_refused` and `complete_bucket_copy_is_accepted_after_shard_split`.

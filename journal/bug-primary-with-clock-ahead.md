@@ -6,10 +6,14 @@
 
 **Cause.** A stamp that is ahead passes by waiting, and each chunk reset the writer's timeout.
 
-**Fix.** The waits add up while the clock stays ahead. The leader also compares each host's clock with the log servers', and
-records the fault `WrongClock`, so that the server moves instead of restarting there.
+**Fix.** The leader compares each host's clock with the log servers', which it reads before and after it, and records the
+fault `WrongClock`. The server moves after 10 s.
+
+The first version also added up the waits in the writer. A model-run review showed that this restarted a healthy server
+when replies took over 1 s, because the writer's reading of the servers' clocks lags by that delay. It was removed.
 
 **Cost.** Two readings of the log servers' clocks for each host and second. An idle server on such a host moves too, which
 empties its unlogged tables.
 
-**Tests.** `server_whose_clock_is_three_seconds_ahead_is_replaced`.
+**Tests.** `server_whose_clock_is_three_seconds_ahead_is_replaced` and
+`slow_replies_of_log_servers_do_not_restart_server`.

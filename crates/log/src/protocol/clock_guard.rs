@@ -13,7 +13,7 @@ use branchline_types::{Error, Lsn, Result, Timestamp};
 use super::MAX_CLOCK_SKEW;
 use crate::clock::{BootTime, WallClock};
 
-/// How long chunks may stay suspect before the writer fails. It spans several heartbeats.
+/// How long a chunk may stay suspect before the writer fails. It spans several heartbeats.
 const SUSPECT_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// A chunk that completes a commit or abort record.
@@ -29,9 +29,6 @@ pub struct ClockGuard {
     waiting: VecDeque<StampedChunk>,
     sendable_lsn: Lsn,
     suspect_since: Option<BootTime>,
-    /// The waits of the chunks that were admitted since the clock was last within the bound. A stamp that is ahead passes
-    /// by waiting, so no single wait shows that the difference lasts.
-    earlier_wait_duration: Duration,
 }
 
 /// Returns an error if `clock` is behind `quorum_clock`, or `time` is ahead of it, by more than the bound.
@@ -48,12 +45,7 @@ fn check_clock(clock: WallClock, time: Option<Timestamp>, quorum_clock: WallCloc
 
 impl ClockGuard {
     pub fn new(start_lsn: Lsn) -> Self {
-        Self {
-            waiting: VecDeque::new(),
-            sendable_lsn: start_lsn,
-            suspect_since: None,
-            earlier_wait_duration: Duration::ZERO,
-        }
+        Self { waiting: VecDeque::new(), sendable_lsn: start_lsn, suspect_since: None }
     }
 
     /// Chunks from this LSN must not be sent yet.
@@ -80,20 +72,12 @@ impl ClockGuard {
         while let (Some(chunk), Some(quorum_clock), Ok(())) = (self.waiting.front(), quorum_clock, &result) {
             result = check_clock(chunk.clock, chunk.new_commit_time, quorum_clock, now);
             if result.is_ok() {
-                let wait_duration =
-                    self.suspect_since.take().map_or(Duration::ZERO, |since| now.get_duration_since(since));
-                let is_ahead = quorum_clock.get_lag_behind(chunk.clock) > MAX_CLOCK_SKEW;
-                self.earlier_wait_duration =
-                    if is_ahead { self.earlier_wait_duration + wait_duration } else { Duration::ZERO };
                 self.waiting.pop_front();
+                self.suspect_since = None;
             }
         }
         self.sendable_lsn = self.waiting.front().map_or(end_lsn, |chunk| chunk.start_lsn);
         self.suspect_since = (result.is_err() && is_recent).then(|| self.suspect_since.unwrap_or(now));
-        if self.suspect_since.is_some_and(|since| now + self.earlier_wait_duration >= since + SUSPECT_TIMEOUT) {
-            result
-        } else {
-            Ok(())
-        }
+        if self.suspect_since.is_some_and(|since| now >= since + SUSPECT_TIMEOUT) { result } else { Ok(()) }
     }
 }
