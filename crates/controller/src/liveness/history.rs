@@ -41,6 +41,11 @@ impl SymptomHistory {
         now - period.last_commit.get_or_insert((lsn, now)).1
     }
 
+    /// Makes the symptom's duration begin at `now`.
+    pub fn restart_symptom(&mut self, server: ComputeId, now: Instant) {
+        self.0.entry(server).and_modify(|period| period.first_seen_at = now);
+    }
+
     pub fn remove_unobserved_servers(&mut self, now: Instant) {
         self.0.retain(|_, period| now - period.last_seen_at <= MAX_OBSERVATION_GAP);
     }

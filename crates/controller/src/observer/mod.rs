@@ -192,7 +192,10 @@ async fn complete_assessment(
     let is_silent = evidence.symptom == Some(Symptom::SilentHost);
     let mut healthy_hosts = None;
     if evidence.symptom == Some(Symptom::StorageFault) {
-        let comparison = compare_hosts(controller, compute, true).await?;
+        // Hosts recover from a shared fault at different moments, so its duration does not count against this one.
+        let restart_symptom =
+            |_: &Error| controller.observations.history.lock().restart_symptom(primary.id, Instant::now());
+        let comparison = compare_hosts(controller, compute, true).await.inspect_err(restart_symptom)?;
         (evidence.own_storage_fault, healthy_hosts) = (comparison.own_fault, Some(comparison.healthy_hosts));
     }
     let needs_lease = is_silent || evidence.own_storage_fault.is_some() || evidence.unconfirmed_duration.is_some();
