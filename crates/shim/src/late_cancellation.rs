@@ -18,10 +18,17 @@ thread_local! {
     static HAS_CANCELLED_INPUT: Cell<bool> = const { Cell::new(false) };
 }
 
-/// Runs while received input waits. PostgreSQL regards the session as idle, and is about to discard a cancel request.
-pub fn keep_cancellation_of_input() {
+/// Runs `wait`, which holds back received input. PostgreSQL leaves a cancel request pending while it reads a message, and then
+/// discards it. That is right only for one from before the input.
+pub fn keep_cancellation_during(wait: impl FnOnce()) {
+    // SAFETY: these are plain variables of this process.
+    let was_pending = unsafe { (&raw mut sys::QueryCancelPending).replace(0) } != 0;
+    wait();
     if read_global!(QueryCancelPending) != 0 {
         HAS_CANCELLED_INPUT.set(true);
+    } else if was_pending {
+        // SAFETY: this is what the handler of a cancel request does.
+        unsafe { (sys::QueryCancelPending, sys::InterruptPending) = (1, 1) };
     }
 }
 

@@ -12,7 +12,7 @@ use std::time::{Duration, Instant};
 
 use crate::backend::get_replay_lsn;
 use crate::errors::{ADMIN_SHUTDOWN, FEATURE_NOT_SUPPORTED, STALE_ROUTE, raise_error};
-use crate::late_cancellation::keep_cancellation_of_input;
+use crate::late_cancellation::keep_cancellation_during;
 use crate::postgres::{find_client_socket, process_interrupts, read_global, sys};
 use crate::server::{find_server, get_server};
 
@@ -66,7 +66,6 @@ fn wait_for_read_index() {
     let server = get_server();
     let (round, start_time) = (server.get_read_rounds().join_round(), Instant::now());
     let check_wait = || {
-        keep_cancellation_of_input();
         // Replay can be waiting for this transaction's lock or snapshot, and ends the session with a signal.
         process_interrupts();
         let duration = start_time.elapsed();
@@ -78,8 +77,9 @@ fn wait_for_read_index() {
         }
         !server.is_replica()
     };
-    server.get_read_rounds().wait_for_admission(round, check_wait);
-    keep_cancellation_of_input();
+    keep_cancellation_during(|| {
+        server.get_read_rounds().wait_for_admission(round, check_wait);
+    });
 }
 
 /// Tells whether a gateway can send everything since the last `ReadyForQuery` to another server.
