@@ -86,7 +86,7 @@ async fn check_fixture(release: &str) {
         check_ledger(&cluster, release, read_expected).await;
     }
     if directory.path().join("expected/moved-restored").exists() {
-        check_moved_database(&cluster, read_expected).await;
+        check_moved_database(&cluster, release, read_expected).await;
     }
     if directory.path().join("expected/depot-main").exists() {
         check_depot(&cluster, read_expected).await;
@@ -132,7 +132,7 @@ async fn check_ledger(cluster: &TestCluster, release: &str, read_expected: impl 
     wait_until("the backlog is archived", async || segment_path.exists()).await;
 }
 
-async fn check_moved_database(cluster: &TestCluster, read_expected: impl Fn(&str) -> String) {
+async fn check_moved_database(cluster: &TestCluster, release: &str, read_expected: impl Fn(&str) -> String) {
     let query = "SELECT count(*), sum(id) FROM orders";
     assert_eq!(cluster.run_sql("moved", query).await, read_expected("moved-restored"));
     for (source, state) in [("moved/main", "shared"), ("moved/main", "abandoned"), ("moved/restored", "restored")] {
@@ -142,9 +142,15 @@ async fn check_moved_database(cluster: &TestCluster, read_expected: impl Fn(&str
     }
     cluster.run_json(&["branch", "create", "moved/production", "--at", &read_expected("moved-abandoned-time")]).await;
     assert_eq!(cluster.run_sql("moved/production", query).await, read_expected("moved-abandoned"));
-    // That time precedes the move's commit deadline.
-    let message = cluster.expect_failure(3, &["restore", "moved", "--at", &read_expected("moved-restored-time")]).await;
-    assert!(message.contains("moved/main") && message.contains("moved/restored"), "{message}");
+    let arguments = ["restore", "moved", "--name", "latest", "--at", &read_expected("moved-restored-time")];
+    if release.starts_with("0.1.") {
+        // Those releases recorded only the move's commit deadline, which that time precedes.
+        let message = cluster.expect_failure(3, &arguments).await;
+        assert!(message.contains("moved/main") && message.contains("moved/restored"), "{message}");
+    } else {
+        assert_eq!(cluster.run_json(&arguments).await["parent"], "restored");
+        assert_eq!(cluster.run_sql("moved/latest", query).await, read_expected("moved-restored"));
+    }
     let xid = read_expected("moved-abandoned-xid");
     cluster.expect_failure(3, &["restore", "moved/restored", "--before-xid", &xid]).await;
     let message = cluster.expect_failure(3, &["restore", "moved", "--before-xid", &xid]).await;
