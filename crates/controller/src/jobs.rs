@@ -296,13 +296,14 @@ impl Supervisor<'_> {
 
 async fn describe_job(controller: &Controller, database: &DatabaseRecord, record: &OperationRecord) -> Option<Job> {
     let (command, name) = record.operation.get_job_target().filter(|_| record.outcome.is_none())?;
-    let call = GetJobProgress { job: get_job_id(&record.request_id) };
+    let job = get_job_id(&record.request_id);
     let (id, branch) = if record.operation.get_template().is_some() {
-        (list_masking_copies(controller, database, &call.job).await.ok()?.pop(), name.to_owned())
+        (list_masking_copies(controller, database, &job).await.ok()?.pop(), name.to_owned())
     } else {
         let branch = find_job_branch(controller, database, record).await.ok()?;
         (Some(branch.id), branch.name)
     };
+    let call = GetJobProgress { job, branch: id };
     let progress = async { computes::call_agent(controller, id?, &call, CALL_TIMEOUT).await.ok()?? }.await;
     Some(Job { id: call.job, command: command.into(), branch, started_at: record.changed_at, progress })
 }

@@ -63,6 +63,9 @@ pub enum JobStatus {
 #[derive(Debug, Serialize, Deserialize)]
 pub struct GetJobProgress {
     pub job: String,
+    /// Selects the attempt, because one on a masking's earlier copy can still be ending. `None` selects any.
+    #[serde(default)]
+    pub branch: Option<BranchId>,
 }
 define_call!(GetJobProgress => Option<String>);
 

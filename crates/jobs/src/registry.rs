@@ -120,7 +120,9 @@ impl JobRegistry {
     }
 
     pub fn get_progress(&self, call: GetJobProgress) -> Option<String> {
-        let job = self.list_attempts(&call.job).into_iter().find(|job| job.context.state.borrow().result.is_none())?;
+        let job = self.list_attempts(&call.job).into_iter().find(|job| {
+            call.branch.is_none_or(|branch| branch == job.context.branch) && job.context.state.borrow().result.is_none()
+        })?;
         Some(job.context.progress.lock().clone())
     }
 
