@@ -49,6 +49,7 @@ const TRANSACTION_RESOLUTION_UNKNOWN: SqlState = SqlState::new(b"08007");
 pub const STALE_ROUTE: SqlState = SqlState::new(b"BL001");
 
 pub const SLOT_REFUSAL: &str = "cannot change a replication slot: the connection's endpoint is read-only";
+pub const INDEX_CONFLICT: &str = "conflict with recovery: an index of the plan can lack rows of this snapshot";
 pub const REPLAY_CONFLICT: &str = "the page needs a WAL record that the read replica is still replaying";
 
 /// The routine field of the errors that Branchline causes.

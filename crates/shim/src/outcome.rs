@@ -4,7 +4,7 @@ use std::cell::Cell;
 
 use branchline_session_protocol::{ErrorMark, INTERNAL_STATEMENT, REPLACEMENT_MESSAGE, encode_error};
 
-use crate::errors::{REPLAY_CONFLICT, find_field, has_field};
+use crate::errors::{INDEX_CONFLICT, REPLAY_CONFLICT, find_field, has_field};
 use crate::postgres::{has_transaction_id, sys};
 use crate::server::find_server;
 use crate::without_xid::was_writable;
@@ -95,9 +95,11 @@ fn is_termination(body: &[u8]) -> bool {
 
 /// A replica that lags cancels even short queries for its replay. Such a batch has had no effect outside the session.
 fn is_repeatable_conflict(body: &[u8]) -> bool {
-    let is_page_conflict = has_field(body, b"C40001") && find_field(body, b"D") == REPLAY_CONFLICT.as_bytes();
+    let is_shim_conflict = has_field(body, b"C40001")
+        && (find_field(body, b"D") == REPLAY_CONFLICT.as_bytes()
+            || find_field(body, b"M") == INDEX_CONFLICT.as_bytes());
     let routine = find_field(body, b"R");
-    (is_page_conflict || matches!(routine, b"ProcessRecoveryConflictInterrupt" | b"CheckRecoveryConflictDeadlock"))
+    (is_shim_conflict || matches!(routine, b"ProcessRecoveryConflictInterrupt" | b"CheckRecoveryConflictDeadlock"))
         && find_server().is_some_and(|server| server.is_replica())
         && began_movable()
         && !crate::outbound::has_created_socket()

@@ -11,7 +11,7 @@ use std::sync::OnceLock;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 
-use crate::errors::{SERIALIZATION_FAILURE, raise_error};
+use crate::errors::{INDEX_CONFLICT, SERIALIZATION_FAILURE, raise_error};
 use crate::postgres::read_global;
 use crate::postgres::sys::{self, FormData_pg_index, List, PlanState, RelOptInfo, SnapshotData};
 use crate::server::get_server;
@@ -155,8 +155,7 @@ unsafe extern "C" fn check_node(node: *mut PlanState, snapshot: *mut c_void) -> 
         let state = read_index_state(index, snapshot.cast());
         if state.is_some_and(|state| !state.is_ready || (state.is_valid && !state.is_visible)) {
             sys::ResetPlanCache();
-            let message = format!("conflict with recovery: the index with oid={index} can lack rows of this snapshot");
-            raise_error(sys::ERROR, SERIALIZATION_FAILURE, message);
+            raise_error(sys::ERROR, SERIALIZATION_FAILURE, INDEX_CONFLICT.to_owned());
         }
         sys::planstate_tree_walker_impl(node, Some(check_node), snapshot)
     }
