@@ -10,6 +10,9 @@ another replica.
 **Fix.** The backend marks the error if its postmaster's lock file says that the server is still running, and it has not been replaced. A
 marked error always ends the connection. An unmarked one still gets the login.
 
+The first version skipped the conversion to 08007 for a marked error, so a terminated request that had committed got 57P01.
+`interrupted_request_that_has_committed_has_an_unknown_outcome` showed that.
+
 **Cost.** One file read for each termination.
 
 **Still open.** `revoked_role_commits_nothing_after_termination_that_unblocks_swap` still failed, in its fifth attempt. Probably the backend

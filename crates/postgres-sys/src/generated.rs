@@ -745,13 +745,13 @@ impl RelFileLocator {
     pub const relNumber: Field<Self, Oid> = Field::new(8);
 }
 
-impl RelOptInfo {
-    pub const indexlist: Field<Self, *mut List> = Field::new(176);
-}
-
 impl RelationData {
     pub const rd_id: Field<Self, Oid> = Field::new(72);
     pub const rd_rel: Field<Self, *mut FormData_pg_class> = Field::new(56);
+}
+
+impl RelOptInfo {
+    pub const indexlist: Field<Self, *mut List> = Field::new(176);
 }
 
 impl ReplicationSlot {

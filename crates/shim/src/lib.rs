@@ -80,6 +80,7 @@ mod server;
 mod session_state;
 mod setval;
 mod slots;
+mod socket_creation;
 mod socket_loan;
 mod startup;
 mod statement_start;

@@ -1,6 +1,6 @@
 //! The shim's part in keeping a branch away from what production is connected to.
 //!
-//! The agent decides each `socket` call. This module marks PostgreSQL's own sockets for it, and shuts down the others
+//! The agent decides each `socket` call. This module shuts down the sockets that are not PostgreSQL's own
 //! once the branch has lost its outbound access. It also keeps every branch but one away from publishers.
 
 #![allow(unsafe_code)]
@@ -12,8 +12,8 @@ use std::sync::Mutex;
 use branchline_compute_shared::Duty;
 
 use crate::errors::{FEATURE_NOT_SUPPORTED, raise_error};
-use crate::postgres::{borrow_text, read_global, sys};
-use crate::server::{find_server, get_server};
+use crate::postgres::{borrow_text, sys};
+use crate::server::get_server;
 
 type ConnectFunction = unsafe extern "C" fn(*const *const c_char, *const *const c_char, c_int) -> *mut c_void;
 
@@ -60,27 +60,11 @@ pub fn shut_down_if_revoked(descriptor: c_int) {
     }
 }
 
-/// The postmaster creates the listening sockets, and a standby's WAL receiver connects to the agent.
-#[unsafe(no_mangle)]
-extern "C" fn socket(family: c_int, kind: c_int, protocol: c_int) -> c_int {
-    let is_internal = [sys::B_INVALID, sys::B_WAL_RECEIVER].contains(&read_global!(MyBackendType));
-    let _permit = find_server().filter(|_| is_internal).map(|server| server.acquire_socket_permit());
-    let thread_id = rustix::thread::gettid().as_raw_pid().unsigned_abs();
-    let is_outbound = find_server().is_some_and(|server| !server.has_socket_permit(thread_id));
-    if is_outbound && !crate::session_state::announce_external_effect() {
-        // SAFETY: the address is this thread's `errno`.
-        unsafe { *libc::__errno_location() = libc::ETIMEDOUT };
-        return -1;
-    }
-    // SAFETY: the arguments are integers.
-    let descriptor = unsafe { libc::syscall(libc::SYS_socket, family, kind, protocol) as c_int };
-    if descriptor >= 0
-        && is_outbound
-        && let Some(inode) = find_socket_inode(descriptor)
-    {
+/// `descriptor` was just created without a permit.
+pub fn record_socket(descriptor: c_int) {
+    if let Some(inode) = find_socket_inode(descriptor) {
         OUTBOUND_SOCKETS.lock().expect("a panic aborts").insert(descriptor, inode);
     }
-    descriptor
 }
 
 /// Replaces libpq's function, through which subscriptions' workers and commands reach a publisher. A worker would

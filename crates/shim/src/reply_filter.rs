@@ -37,8 +37,9 @@ unsafe extern "C" fn put_message(tag: c_char, body: *const c_char, length: usize
     let body = if length == 0 { &[] } else { unsafe { std::slice::from_raw_parts(body.cast(), length) } };
     match tag as u8 {
         READY_FOR_QUERY => partial_requests::finish_request(),
-        ERROR_RESPONSE if ErrorMark::split_from(body).0.is_none() => {
-            return send_message(tag, amend_error(body).as_deref().unwrap_or(body));
+        // Every other mark states the batch's outcome.
+        ERROR_RESPONSE if matches!(ErrorMark::split_from(body).0, None | Some(ErrorMark::Terminated)) => {
+            return send_message(tag, amend_error(ErrorMark::split_from(body).1).as_deref().unwrap_or(body));
         }
         // A signal handler sends the warning of an immediate shutdown.
         NOTICE_RESPONSE if !has_field(body, b"Rquickdie") && !replies::may_send_notice() => return 0,
