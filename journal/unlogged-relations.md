@@ -67,7 +67,7 @@ with 10,000 tables of four relations each, and exceeded `PROMOTION_TIMEOUT` with
 and restarted. A longer timeout would only move the limit, and lengthen the outage after every hung replacement. A swap is now
 refused above 10,000 relations, which is 0.7 s at that rate; held requests wait only 1 s for a promotion.
 
-**Interrupted starts.** A start's first WAL record voids the snapshot, and only an error of `start_postgres` appends it again. The rows
+**Interrupted starts** (since [fixed](bug-interrupted-start-empties-unlogged-tables.md)). A start's first WAL record voids the snapshot, and only an error of `start_postgres` appends it again. The rows
 are lost if the host pauses until a failover, or a stopping agent drops the start after `CANCELLED_START_TIMEOUT`. Every start
 without a snapshot now reports what it has emptied.
 

@@ -50,8 +50,8 @@ TABLE_COUNT = 20_000
 CREATOR_COUNT = 8
 # Exceeds the agent's CANCELLED_START_TIMEOUT.
 PAGE_SERVER_PAUSE_SECONDS = 25
-# The signals can arrive after the end of the start.
-MAX_ATTEMPT_COUNT = 5
+# Delays the agent's first transaction, so that a signal arrives before the end of the start.
+SLOW_LOGIN_FLAGS = ("--set", "pre_auth_delay=1")
 
 
 @define_case(timeout_seconds=120)
@@ -535,20 +535,15 @@ def begin_clean_restart(cluster):
     return agents_by_future[future], future.result()
 
 
-def assert_rows_or_report(cluster, uri, allowed_row_counts):
-    """Assert that `branch show` and the log report the unlogged table exactly if it is empty. Return its row count."""
+def assert_rows_or_report(cluster, uri, expected_row_count):
+    """Assert that `branch show` and the log report the unlogged table exactly if it is empty."""
     rows = wait_for_query(uri, COUNT_UNLOGGED_ROWS, 60)
-    assert_true(rows in [[(count,)] for count in allowed_row_counts], f"unlogged {rows=}; {allowed_row_counts=}")
+    assert_equal("unlogged row count", rows, [(expected_row_count,)])
     is_empty = rows == [(0,)]
     reported_count = cluster.get_compute("shop").get("emptied_unlogged_relation_count")
     assert_equal(f"emptied_unlogged_relation_count with {rows=}", reported_count, int(is_empty))
     log = str(cluster.run_command("logs", "shop").value)
     assert_equal(f"whether the log has a warning with {rows=}", "has emptied 1 unlogged relations" in log, is_empty)
-    return rows[0][0]
-
-
-def list_allowed_row_counts(context):
-    return [UNLOGGED_ROW_COUNT, 0] if context.should_inject_fault else [UNLOGGED_ROW_COUNT]
 
 
 @define_case(timeout_seconds=150)
@@ -562,42 +557,40 @@ def check_failover_to_standby_reports_emptied_unlogged_table(context):
         cluster.kill_node(cluster.get_compute("shop")["node"])
     else:
         cluster.require_command("swap", "shop")
-    assert_rows_or_report(cluster, uri, [0 if context.should_inject_fault else UNLOGGED_ROW_COUNT])
+    assert_rows_or_report(cluster, uri, 0 if context.should_inject_fault else UNLOGGED_ROW_COUNT)
 
 
 @define_case(timeout_seconds=300)
-def check_agent_stop_during_stalled_start_loses_no_unlogged_rows_silently(context):
+def check_agent_stop_during_stalled_start_keeps_unlogged_rows(context):
     """The page servers pause while a cleanly stopped branch starts.
 
     Trigger: its agent receives SIGTERM at the beginning of the pause. Control: it receives no signal.
     """
     cluster = context.start_cluster("--compute-agents", 1, "--object-latency", "none")
-    uri = cluster.create_database("shop")
+    uri = cluster.create_database("shop", *SLOW_LOGIN_FLAGS)
     run_query(uri, CREATE_TABLES)
     page_servers = cluster.list_processes(*cluster.list_nodes("page-server"))
-    for _ in range(MAX_ATTEMPT_COUNT if context.should_inject_fault else 1):
-        agent, _ = begin_clean_restart(cluster)
-        with pause_processes(page_servers):
-            if context.should_inject_fault:
-                agent.terminate()
-            time.sleep(PAGE_SERVER_PAUSE_SECONDS)
+    agent, _ = begin_clean_restart(cluster)
+    with pause_processes(page_servers):
         if context.should_inject_fault:
-            has_exited = wait_until(lambda: not cluster.list_processes("compute-agent-1"), 60)
-            require_condition(has_exited, "the agent has not exited 60 s after the pause")
-            cluster.start_node("compute-agent-1")
-        if not assert_rows_or_report(cluster, uri, list_allowed_row_counts(context)):
-            break
+            agent.terminate()
+        time.sleep(PAGE_SERVER_PAUSE_SECONDS)
+    if context.should_inject_fault:
+        has_exited = wait_until(lambda: not cluster.list_processes("compute-agent-1"), 60)
+        require_condition(has_exited, "the agent has not exited 60 s after the pause")
+        cluster.start_node("compute-agent-1")
+    assert_rows_or_report(cluster, uri, UNLOGGED_ROW_COUNT)
 
 
 @define_case(timeout_seconds=150)
-def check_host_pause_during_start_loses_no_unlogged_rows_silently(context):
+def check_host_pause_during_start_keeps_unlogged_rows(context):
     """Trigger: the agent and the starting postmaster pause until another host serves the branch.
 
     Control: no process pauses.
     """
     cluster = context.start_cluster("--object-latency", "none")
-    uri = cluster.create_database("shop")
+    uri = cluster.create_database("shop", *SLOW_LOGIN_FLAGS)
     run_query(uri, CREATE_TABLES)
     processes = begin_clean_restart(cluster)
     with pause_processes(processes if context.should_inject_fault else []):
-        assert_rows_or_report(cluster, uri, list_allowed_row_counts(context))
+        assert_rows_or_report(cluster, uri, UNLOGGED_ROW_COUNT)

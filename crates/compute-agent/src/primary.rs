@@ -163,7 +163,7 @@ impl Primary {
             error = self.writer.wait_for_failure() => return Err(error),
         };
         if let Some(snapshot) = snapshot {
-            append_file(&self.writer, &control, position, SNAPSHOT_PATH, &snapshot.encode_after(position.lsn))?;
+            append_file(&self.writer, &control, position, SNAPSHOT_PATH, &snapshot.encode_after(position.lsn, None))?;
         }
         Ok(())
     }
@@ -191,10 +191,15 @@ fn append_noop_record(
     position: LogPosition,
     main_data: &[u8],
 ) -> Result<LogPosition> {
+    let (wal, end) = encode_noop_record(control, position, main_data);
+    writer.append_wal(position.lsn, &wal)?;
+    Ok(end)
+}
+
+fn encode_noop_record(control: &ControlFile, position: LogPosition, main_data: &[u8]) -> (Vec<u8>, LogPosition) {
     let mut encoder = WalEncoder::new(control.get_wal_identity(), position);
     let end = encoder.append_record(ResourceManager::XLOG, XLOG_NOOP, 0, main_data);
-    writer.append_wal(position.lsn, &encoder.take_bytes())?;
-    Ok(end)
+    (encoder.take_bytes(), end)
 }
 
 async fn start_server(
@@ -211,9 +216,9 @@ async fn start_server(
         tokio::try_join!(prefetch.fetch_state(position.lsn), RoutePolicy::load(records, branch))?;
     stopwatch.finish_phase("state");
     state.remove_move_targets();
-    let snapshot = Snapshot::take_from(&mut state, branch, position)?;
+    let snapshot = Snapshot::take_from(log, &mut state, branch, position).await?;
     let database = records.databases.wait_until(|cache| cache.get_record(&branch.get_database())).await;
-    let first_lsn = position.lsn;
+    let LogPosition { lsn: first_lsn, commit_time: first_commit_time, .. } = position;
     let mut initial_wal = Vec::new();
     let incarnation = writer.get_incarnation();
     if let Some((wal, end)) =
@@ -226,9 +231,16 @@ async fn start_server(
     let (restoration_wal, position) = state.encode_restored_pages(position)?;
     initial_wal.extend(restoration_wal);
     let control = state.cluster.control.clone();
-    let start = build_primary_start(&control, position)?;
+    let mut checkpoint_position = position;
+    if let Some(snapshot) = &snapshot {
+        let contents = snapshot.encode_after(position.lsn, Some(first_commit_time));
+        let (wal, end) = encode_noop_record(&control, position, &encode_file_change(SNAPSHOT_PATH, Some(&contents))?);
+        initial_wal.extend(wal);
+        checkpoint_position = end;
+    }
+    let start = build_primary_start(&control, checkpoint_position)?;
     initial_wal.extend_from_slice(&start.wal);
-    // Any record voids the snapshot, so the WAL waits for the download. A start that fails before then loses nothing.
+    // A download can be repeated for long, and its attempts must not lengthen the log.
     if snapshot.is_none() {
         writer.append_wal(first_lsn, &initial_wal)?;
     }
@@ -246,6 +258,9 @@ async fn start_server(
             result => {
                 _snapshot_guard = Some(spec.snapshot_lock.lock().await);
                 writer.append_wal(first_lsn, &initial_wal)?;
+                if result.is_err() {
+                    append_noop_record(writer, &control, start.end, &encode_file_change(SNAPSHOT_PATH, None)?)?;
+                }
                 result.add_context(|| "the saved unlogged relations are damaged, so the next start empties them")?;
             }
         }
@@ -261,30 +276,10 @@ async fn start_server(
         }
         .map(|()| server)
     };
-    let server = match (start_postgres.await, snapshot) {
-        (Ok(started), Some(snapshot)) => {
-            let log = log.clone();
-            let objects = context.objects.clone();
-            tokio::spawn(async move {
-                // Until then, a recovery from the object store alone could end the log with the snapshot's record.
-                log.wait_for_archive_backup(branch, first_lsn).await?;
-                snapshot.delete_objects(objects).await
-            });
-            started
-        }
-        (Err(error), Some(snapshot)) => {
-            // No client has connected, so the snapshot is still current.
-            writer.detach_server().await;
-            let end = std::cmp::max_by_key(start.end, writer.get_committed_position(), |end| end.lsn);
-            append_file(writer, &control, end, SNAPSHOT_PATH, &snapshot.encode_after(end.lsn)).ok();
-            return Err(error);
-        }
-        (result, None) => {
-            let started = result?;
-            started.report_emptied_relations().await?;
-            started
-        }
-    };
+    let server = start_postgres.await?;
+    if snapshot.is_none() {
+        server.report_emptied_relations().await?;
+    }
     stopwatch.finish_phase("postgres");
     tokio::select! {
         result = prepare_for_clients(records, branch, &server, login_check) => result?,
@@ -292,6 +287,16 @@ async fn start_server(
             server.postmaster.terminate_processes().await;
             return Err(error);
         }
+    }
+    let committed = writer.get_committed_position();
+    // The snapshot stays current if the time barrier has failed.
+    if let Some(snapshot) = snapshot.filter(|_| committed.commit_time > first_commit_time) {
+        let (log, objects) = (log.clone(), context.objects.clone());
+        tokio::spawn(async move {
+            // Until then, a recovery from the object store alone could end the log where the snapshot is current.
+            log.wait_for_archive_backup(branch, committed.last_record_lsn).await?;
+            snapshot.delete_objects(objects).await
+        });
     }
     stopwatch.finish_phase("session");
     tracing::info!("started a primary:{stopwatch}");

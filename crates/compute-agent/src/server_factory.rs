@@ -66,7 +66,7 @@ pub struct ServerSpec {
     pub branch: BranchId,
     pub compute: ComputeSpec,
     pub ignored_settings: IgnoredSettings,
-    /// Held by a start that has voided the saved unlogged relations. Cancelling that start would lose them.
+    /// Held by a start that has loaded the saved unlogged relations. Cancelling it after its time barrier would lose them.
     pub snapshot_lock: tokio::sync::Mutex<()>,
     pub replica_horizons: ReplicaHorizons,
 }

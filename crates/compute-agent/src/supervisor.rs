@@ -180,8 +180,8 @@ impl Supervisor<'_> {
             started = &mut start => return Some(started),
         }
         // Such a server finishes its start and then stops cleanly, which saves the unlogged relations again.
-        let has_voided_snapshot = self.spec.snapshot_lock.try_lock().is_err();
-        if has_voided_snapshot { timeout(CANCELLED_START_TIMEOUT, start).await.ok() } else { None }
+        let may_void_snapshot = self.spec.snapshot_lock.try_lock().is_err();
+        if may_void_snapshot { timeout(CANCELLED_START_TIMEOUT, start).await.ok() } else { None }
     }
 
     /// Lets the branch's previous servers release the log. Taking over at once is safe too, but it waits out their lease

@@ -50,7 +50,7 @@ pub struct FeedProgress {
     pub replay_lsn: Lsn,
     /// `ALTER SYSTEM` ran on the primary after the standby's start.
     pub has_new_configuration: bool,
-    /// The log ends with a clean stop that has saved unlogged relations.
+    /// No transaction has ended since a clean stop that saved unlogged relations.
     pub has_unlogged_snapshot: bool,
     /// Zero until a primary starts with other values.
     pub primary_parameters: ServerParameters,
@@ -251,7 +251,6 @@ fn detect_primary_change(
     if kind == StandbyKind::Standing {
         return Err(Error::unavailable(format!("the primary stopped or changed at {}", record.end_lsn)));
     }
-    progress.send_modify(|progress| progress.has_unlogged_snapshot = false);
     Ok(Some(change))
 }
 
@@ -344,6 +343,9 @@ impl WalStream {
 
 /// PostgreSQL's replay ignores the records that version small files.
 fn apply_file_change(record: &Record, source: &FeedSource, progress: &watch::Sender<FeedProgress>) -> Result<()> {
+    if record.get_completion_time().is_some() && progress.borrow().has_unlogged_snapshot {
+        progress.send_modify(|progress| progress.has_unlogged_snapshot = false);
+    }
     if record.header.resource_manager != ResourceManager::XLOG {
         return Ok(());
     }
@@ -353,7 +355,7 @@ fn apply_file_change(record: &Record, source: &FeedSource, progress: &watch::Sen
         source.directory.replace_file(change.path, contents.unwrap_or_default())?;
         progress.send_modify(|progress| progress.has_new_configuration = true);
     } else if change.path == SNAPSHOT_PATH {
-        progress.send_modify(|progress| progress.has_unlogged_snapshot = true);
+        progress.send_modify(|progress| progress.has_unlogged_snapshot = contents.is_some());
     } else if let Some(change) = SlotLog(source.shared.get_routing()?.branch).decode_change(change.path, contents) {
         crate::slots::stage_change(&source.directory, change)?;
     }

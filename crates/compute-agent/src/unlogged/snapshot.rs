@@ -1,8 +1,9 @@
 //! Unlogged relations across a clean stop.
 //!
 //! Their files are uploaded to `unlogged/` under the branch's prefix, and a JSON [`Snapshot`] that lists them becomes
-//! the log's last record. It applies only to a start of the same branch right after that record. Every other start
-//! corresponds to a crash or a point-in-time recovery, after which stock PostgreSQL also empties unlogged relations.
+//! the log's last record. It applies to a start of the same branch right after that record, or after starts that were
+//! interrupted before their first transaction. Every other start corresponds to a crash or a point-in-time recovery, after
+//! which stock PostgreSQL also empties unlogged relations.
 
 use std::io::IoSlice;
 use std::ops::Range;
@@ -11,10 +12,13 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use branchline_compute_shared::{DiskReserve, LocalFile, compute_page_checksum};
+use branchline_log::LogClient;
 use branchline_objects::classify_not_found;
 use branchline_page_protocol::StartState;
-use branchline_postgres_format::{ControlFile, Page, RelationPath, compute_crc32c};
-use branchline_types::{BranchId, Error, ErrorKind, LogPosition, Lsn, PAGE_SIZE, Result};
+use branchline_postgres_format::{
+    ControlFile, Page, Record, RelationPath, ResourceManager, SegmentSize, WalDecoder, compute_crc32c,
+};
+use branchline_types::{BranchId, Error, ErrorKind, LogPosition, Lsn, PAGE_SIZE, Result, Timestamp};
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt};
 use object_store::buffered::BufWriter;
@@ -39,6 +43,8 @@ const RETRY_DELAY: Duration = Duration::from_secs(1);
 const MAX_DOWNLOAD_COUNT: usize = 3;
 /// An object counts as lost once it has been missing for this long. A store can be wrong about that for a while.
 const MISSING_OBJECT_TIMEOUT: Duration = Duration::from_secs(300);
+/// A start logs less than this before its first transaction.
+const MAX_INTERRUPTED_START_BYTES: u64 = 64 << 20;
 
 type Objects = Arc<dyn ObjectStore>;
 
@@ -74,6 +80,9 @@ pub struct Snapshot {
     /// See [`ControlFile::unlogged_lsn`]. Release 0.1.0 did not store it.
     #[serde(default = "get_unlogged_lsn_bound")]
     unlogged_lsn: Lsn,
+    /// The log's commit time, in the copy that a start logs. The time barrier that precedes its first client raises it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    start_commit_time: Option<Timestamp>,
 }
 
 /// A counter needs 22 years to get here, at 100,000 index changes per second.
@@ -119,6 +128,7 @@ impl Snapshot {
             files: paths.iter().map(ToString::to_string).collect(),
             digests: Vec::new(),
             unlogged_lsn: control.unlogged_lsn,
+            start_commit_time: None,
         };
         let mut digests = Vec::new();
         while digests.len() < paths.len() {
@@ -161,22 +171,53 @@ impl Snapshot {
     }
 
     /// Encodes the snapshot for a record that directly follows `preceding_lsn`.
-    pub fn encode_after(&self, preceding_lsn: Lsn) -> Vec<u8> {
-        serde_json::to_vec(&Self { preceding_lsn, ..self.clone() }).expect("a snapshot serializes as JSON")
+    pub fn encode_after(&self, preceding_lsn: Lsn, start_commit_time: Option<Timestamp>) -> Vec<u8> {
+        let snapshot = Self { preceding_lsn, start_commit_time, ..self.clone() };
+        serde_json::to_vec(&snapshot).expect("a snapshot serializes as JSON")
     }
 
     /// Removes the snapshot from `state`. If it applies to a start of `branch` at `position`, restores its part of the
     /// control file and returns it.
-    pub fn take_from(state: &mut StartState, branch: BranchId, position: LogPosition) -> Result<Option<Self>> {
+    pub async fn take_from(
+        log: &LogClient,
+        state: &mut StartState,
+        branch: BranchId,
+        position: LogPosition,
+    ) -> Result<Option<Self>> {
         let files = &mut state.cluster.files;
         let Some(index) = files.iter().position(|file| file.path == SNAPSHOT_PATH) else { return Ok(None) };
         let snapshot: Self = serde_json::from_slice(&files.remove(index).contents).map_err(Error::corruption)?;
-        let record_lsn = state.cluster.control.segment_size.skip_page_header(snapshot.preceding_lsn);
-        if snapshot.branch != branch || record_lsn != position.last_record_lsn {
+        if snapshot.branch != branch || !snapshot.is_current(log, state.cluster.control.segment_size, position).await? {
             return Ok(None);
         }
         state.cluster.control.unlogged_lsn = snapshot.unlogged_lsn;
         Ok(Some(snapshot))
+    }
+
+    /// It reads WAL only after an interrupted start, so that an ordinary failover needs no archive.
+    async fn is_current(&self, log: &LogClient, segment_size: SegmentSize, position: LogPosition) -> Result<bool> {
+        if segment_size.skip_page_header(self.preceding_lsn) == position.last_record_lsn {
+            return Ok(true);
+        } else if self.start_commit_time != Some(position.commit_time)
+            || position.lsn > self.preceding_lsn + MAX_INTERRUPTED_START_BYTES
+        {
+            return Ok(false);
+        }
+        let wal = match log.read_wal(self.branch, self.preceding_lsn..position.lsn).await {
+            Err(error) if !error.is_retryable() => {
+                tracing::warn!(%error, "the WAL of an interrupted start is unreadable, so it counts as a crash");
+                return Ok(false);
+            }
+            wal => wal?,
+        };
+        let (mut decoder, mut input) = (WalDecoder::new(self.preceding_lsn, segment_size), &wal[..]);
+        while let Some(Record { header, .. }) = decoder.decode_record(&mut input)? {
+            // Autovacuum needs no XID to advance `relfrozenxid`, which it logs as a heap record.
+            if header.xid != 0 || [ResourceManager::XACT, ResourceManager::HEAP].contains(&header.resource_manager) {
+                return Ok(false);
+            }
+        }
+        Ok(true)
     }
 
     /// Returns `Corruption` only if the snapshot is damaged for good. After any error, `files` are unusable.
