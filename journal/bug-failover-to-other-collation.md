@@ -19,7 +19,7 @@ An import had the same gap, and is refused without that flag.
 The record follows DDL by about a second. So a restart also compares the server with the versions that `initdb` stored, and reads
 the catalogs if they differ. An inherited record proves nothing, because the parent can have changed its installation alone.
 
-**Limits.** A token's branch has no record of a collation that only it uses. An import compares the source's versions only at
+**Limits.** An import compares the source's versions only at
 its start, and only in databases that allow connections.
 If the host's record is outdated, background workers run until the query has answered.
 

@@ -12,6 +12,7 @@ use branchline_runtime::{create_postgres_temp_directory, install_postgres, run_c
 use tempfile::TempDir;
 
 use crate::harness::*;
+use crate::local_gateway::create_token;
 
 const OTHER_HOST: &str = "compute-agent-1";
 const LOCK_DATABASE: &str = "BEGIN; ALTER DATABASE seed RENAME TO locked; PREPARE TRANSACTION 'rename'";
@@ -303,6 +304,27 @@ async fn collation_that_no_record_has_waits_for_matching_host() {
     cluster.start_node("compute-agent-2").await;
     let has_returned = async || cluster.get_compute("shop").await.is_some_and(|compute| compute.node != OTHER_HOST);
     wait_until("the server runs on the matching host", has_returned).await;
+}
+
+#[tokio::test]
+async fn collation_of_token_branch_waits_for_matching_host() {
+    let installation = create_other_installation();
+    let cluster = start_with_other_host("2", installation.path()).await;
+    let token = create_token(&cluster, "bot", "branches").await;
+    cluster.run_json(&["node", "drain", OTHER_HOST]).await;
+    cluster.run_json(&["branch", "create", "shop/test", &token]).await;
+    cluster.run_sql("shop/test", CREATE_LABELS).await;
+    wait_for_requirements_record(&cluster).await;
+    cluster.run_json(&["node", "undrain", OTHER_HOST]).await;
+    cluster.kill_nodes(&["compute-agent-2"]).await;
+    wait_for_refused_start(&cluster, "shop/test").await;
+    let hosts = cluster.open_metadata().list_records::<HostVersionsRecord>(&()).await.unwrap();
+    assert!(hosts.is_empty(), "the hosts have probed a token's collation: {hosts:?}");
+    cluster.start_node("compute-agent-2").await;
+    let has_returned =
+        async || cluster.get_compute("shop/test").await.is_some_and(|compute| compute.node != OTHER_HOST);
+    wait_until("the server runs on the matching host", has_returned).await;
+    cluster.run_sql("shop/test", "TABLE labels").await;
 }
 
 #[tokio::test]

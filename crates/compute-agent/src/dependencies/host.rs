@@ -8,7 +8,7 @@ use std::time::Duration;
 use branchline_metadata::records::HostVersionsRecord;
 use branchline_runtime::{PostgresInstallation, run_command};
 use branchline_types::dependencies::{Dependency, HostVersion, HostVersions, Requirement, list_dependencies};
-use branchline_types::{ErrorKind, Result};
+use branchline_types::{BranchId, ErrorKind, Result};
 use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep};
 use tokio_postgres::Client;
@@ -157,10 +157,15 @@ pub fn has_library(name: &str, library_path: &str, library_directory: &str) -> b
 /// The dependencies of all branches, by their installation.
 type UsedDependencies = BTreeMap<Option<PathBuf>, BTreeSet<Dependency>>;
 
+/// Omits what only a token's branch uses, because a token must not choose what every host probes. That branch's own server
+/// still checks its collations.
 fn list_used_dependencies(records: &Records) -> UsedDependencies {
+    let has_no_owner = |id: &BranchId| records.branches.get_record(id).is_none_or(|branch| branch.owner.is_none());
     let (mut used, mut visited) = (UsedDependencies::new(), BTreeSet::new());
     for branch in records.branches.list_records(&()) {
-        if let Some(record) = records.dependencies.find_requirements(&branch)
+        let lineage = std::iter::once(branch.id).chain(branch.ancestry.iter().map(|fork| fork.branch));
+        if let Some(record) =
+            lineage.filter(has_no_owner).find_map(|id| records.dependencies.requirements.get_record(&id))
             && visited.insert((record.branch, branch.postgres_directory.clone()))
         {
             used.entry(branch.postgres_directory.clone()).or_default().extend(list_dependencies(&record.requirements));

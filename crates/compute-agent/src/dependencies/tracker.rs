@@ -109,7 +109,8 @@ pub(super) async fn store_requirements(
     let previous = stored.as_ref().map_or(&[][..], |stored| &stored.requirements);
     if previous != requirements {
         let mut transaction = Transaction::new().require_present::<BranchRecord>(&branch.id);
-        if has_collation_change(previous, &requirements) {
+        // A token must not add a check to the restores of production.
+        if branch.owner.is_none() && has_collation_change(previous, &requirements) {
             transaction = transaction.put_record(&CollationChangeRecord { database: branch.id.get_database() });
         }
         let transaction = transaction.put_record(&RequirementsRecord { branch: branch.id, requirements });
@@ -118,10 +119,9 @@ pub(super) async fn store_requirements(
     Ok(())
 }
 
-/// A token's branch only inherits, because every host probes what is recorded. So does a template's copy, whose hash function
-/// is temporary.
+/// A template's copy only inherits, because its hash function is temporary.
 pub(super) fn has_own_requirements(branch: &BranchRecord) -> bool {
-    branch.owner.is_none() && !branch.is_internal()
+    !branch.is_internal()
 }
 
 /// Keeps the `RequirementsRecord` of a primary's branch current.
