@@ -6,19 +6,17 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use branchline_compute_shared::CONFIGURATION_PATHS;
 use branchline_types::{ErrorKind, Result};
 use parking_lot::Mutex;
 
 use crate::directory::ServerDirectory;
 use crate::server::Server;
-use crate::settings::{self, AUTO_CONFIGURATION_PATH, CONFIGURATION_PATH, Settings};
+use crate::settings::{self, CONFIGURATION_PATH, Settings, read_configuration_file, write_configuration_file};
 use crate::trial_server::TrialServer;
 
 /// One line of a configuration file, with its newline.
 type Assignment = Vec<u8>;
-
-/// In the order of increasing priority.
-const CONFIGURATION_PATHS: [&str; 2] = [CONFIGURATION_PATH, AUTO_CONFIGURATION_PATH];
 
 fn split_lines(contents: &[u8]) -> impl Iterator<Item = &[u8]> {
     contents.split_inclusive(|byte| *byte == b'\n')
@@ -26,7 +24,8 @@ fn split_lines(contents: &[u8]) -> impl Iterator<Item = &[u8]> {
 
 /// Returns the lines of both configuration files. The last assignment of a setting takes effect.
 pub fn read_configuration(directory: &ServerDirectory) -> Result<String> {
-    let files = CONFIGURATION_PATHS.iter().map(|path| directory.read_file(path)).collect::<Result<Vec<_>>>()?;
+    let files =
+        CONFIGURATION_PATHS.iter().map(|path| read_configuration_file(directory, path)).collect::<Result<Vec<_>>>()?;
     Ok(String::from_utf8_lossy(&files.join(&b'\n')).into_owned())
 }
 
@@ -37,7 +36,8 @@ pub fn list_user_assignments(directory: &ServerDirectory) -> Result<Vec<Assignme
         |line: &&[u8]| !line.starts_with(b"#") && split_lines(defaults.as_bytes()).all(|default| default != *line);
     let mut assignments = Vec::new();
     for path in CONFIGURATION_PATHS {
-        assignments.extend(split_lines(&directory.read_file(path)?).filter(is_from_user).map(<[u8]>::to_vec));
+        assignments
+            .extend(split_lines(&read_configuration_file(directory, path)?).filter(is_from_user).map(<[u8]>::to_vec));
     }
     Ok(assignments)
 }
@@ -48,7 +48,7 @@ pub fn list_missing_settings(server: &Server) -> Result<Vec<String>> {
         return Ok(Vec::new());
     }
     let expected = settings::format_configuration(&server.user_settings)?;
-    let actual = server.directory.read_file(CONFIGURATION_PATH)?;
+    let actual = read_configuration_file(&server.directory, CONFIGURATION_PATH)?;
     let missing_lines =
         split_lines(expected.as_bytes()).filter(|line| split_lines(&actual).all(|other| other != *line));
     Ok(missing_lines.map(|line| settings::get_assigned_name(line).into_owned()).collect())
@@ -79,9 +79,9 @@ impl IgnoredSettings {
     pub fn remove_assignments(&self, directory: &ServerDirectory) -> Result<()> {
         let ignored = self.0.lock().clone();
         for path in CONFIGURATION_PATHS.into_iter().filter(|_| !ignored.is_empty()) {
-            let contents = directory.read_file(path)?;
+            let contents = read_configuration_file(directory, path)?;
             let kept_lines: Vec<_> = split_lines(&contents).filter(|line| !ignored.contains(*line)).collect();
-            directory.write_file(path, &kept_lines.concat())?;
+            write_configuration_file(directory, path, &kept_lines.concat())?;
         }
         Ok(())
     }

@@ -6,17 +6,14 @@ use std::collections::BTreeMap;
 use std::net::IpAddr;
 use std::process::Command;
 
-use branchline_compute_shared::{EARLY_RELEASE_SETTING, PIPELINED_COMMIT_SETTING};
+pub use branchline_compute_shared::{AUTO_CONFIGURATION_PATH, CONFIGURATION_PATH};
+use branchline_compute_shared::{EARLY_RELEASE_SETTING, PIPELINED_COMMIT_SETTING, append_checksum, strip_checksum};
 use branchline_shim_launcher::ENFORCED_SETTINGS;
 use branchline_types::{ALLOWED_EXTENSIONS_SETTING, Error, PAGE_SIZE, Result};
 
 use crate::directory::{SOCKET_DIRECTORY, ServerDirectory};
 
 pub type Settings = BTreeMap<String, String>;
-
-pub const CONFIGURATION_PATH: &str = "postgresql.conf";
-/// The file that `ALTER SYSTEM` writes.
-pub const AUTO_CONFIGURATION_PATH: &str = "postgresql.auto.conf";
 
 const DEFAULT_SETTINGS: [(&str, &str); 17] = [
     ("max_connections", "400"),
@@ -126,7 +123,17 @@ pub fn format_configuration(user_settings: &Settings) -> Result<String> {
 }
 
 pub fn write_settings(directory: &ServerDirectory, user_settings: &Settings) -> Result<()> {
-    directory.replace_file(CONFIGURATION_PATH, format_configuration(user_settings)?.as_bytes())
+    write_configuration_file(directory, CONFIGURATION_PATH, format_configuration(user_settings)?.as_bytes())
+}
+
+/// `path` is one of `CONFIGURATION_PATHS`.
+pub fn write_configuration_file(directory: &ServerDirectory, path: &str, contents: &[u8]) -> Result<()> {
+    directory.replace_file(path, &append_checksum(contents))
+}
+
+pub fn read_configuration_file(directory: &ServerDirectory, path: &str) -> Result<Vec<u8>> {
+    let contents = strip_checksum(&directory.read_file(path)?).map(<[u8]>::to_vec);
+    contents.ok_or_else(|| Error::unavailable(format!("the server's {path} does not match its checksum")))
 }
 
 /// Without `accepts_clients`, only the agent can log in.
@@ -140,10 +147,8 @@ pub fn write_configuration(directory: &ServerDirectory, user_settings: &Settings
     write_login_rules(directory, true)?;
     directory.write_file("pg_ident.conf", b"")?;
     // The file must belong to the PostgreSQL user even if a standby's feed is the first to fill it.
-    if !directory.get_data_path().join(AUTO_CONFIGURATION_PATH).exists() {
-        directory.write_file(AUTO_CONFIGURATION_PATH, b"")?;
-    }
-    Ok(())
+    let overrides = directory.read_file_if_present(AUTO_CONFIGURATION_PATH)?.unwrap_or_default();
+    write_configuration_file(directory, AUTO_CONFIGURATION_PATH, &overrides)
 }
 
 /// `line` is a line of either configuration file.

@@ -27,6 +27,7 @@
 //! ```
 
 mod commit_times;
+mod configuration_files;
 mod duties;
 mod huge_pages;
 mod job_gate;
@@ -54,6 +55,9 @@ mod wal_service;
 #[cfg(test)]
 mod testing;
 
+pub use configuration_files::{
+    AUTO_CONFIGURATION_PATH, CONFIGURATION_PATH, CONFIGURATION_PATHS, append_checksum, strip_checksum,
+};
 pub use duties::Duty;
 pub use huge_pages::{HUGE_PAGE_BYTES, collapse_huge_page, map_aligned};
 pub use job_gate::JobGate;

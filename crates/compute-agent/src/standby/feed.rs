@@ -29,7 +29,7 @@ use crate::admin::AdminSessions;
 use crate::archiving::format_history_path;
 use crate::directory::{ServerDirectory, format_segment_path, get_socket_path};
 use crate::server_factory::StandbyKind;
-use crate::settings::AUTO_CONFIGURATION_PATH;
+use crate::settings::{AUTO_CONFIGURATION_PATH, write_configuration_file};
 use crate::unlogged::SNAPSHOT_PATH;
 
 /// Names the feed's socket, beside the server's own.
@@ -352,7 +352,7 @@ fn apply_file_change(record: &Record, source: &FeedSource, progress: &watch::Sen
     let Some(change) = decode_file_change(record.main_data)? else { return Ok(()) };
     let contents = change.contents.map(|contents| contents.0);
     if change.path == AUTO_CONFIGURATION_PATH {
-        source.directory.replace_file(change.path, contents.unwrap_or_default())?;
+        write_configuration_file(&source.directory, change.path, contents.unwrap_or_default())?;
         progress.send_modify(|progress| progress.has_new_configuration = true);
     } else if change.path == SNAPSHOT_PATH {
         progress.send_modify(|progress| progress.has_unlogged_snapshot = contents.is_some());

@@ -137,6 +137,11 @@ export_functions! {
             convert_result(Err(Errno::NOENT.into()));
             return ptr::null_mut();
         }
+        // PostgreSQL skips an `ALTER SYSTEM` file that it cannot open. After a syntax error, it keeps all settings.
+        if parse_data_path(path).is_some_and(paths::is_corrupt_configuration) && CStr::from_ptr(mode) == c"r" {
+            let text = "this file does_not_match_its_checksum\n";
+            return libc::fmemopen(text.as_ptr().cast_mut().cast(), text.len(), mode);
+        }
         crate::allowed_extensions::open_stream(path, mode) as c_long
     }
     // `open` is variadic, and the supported ABIs pass its mode like a third parameter.

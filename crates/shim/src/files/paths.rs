@@ -6,6 +6,7 @@ use std::os::fd::{AsRawFd, OwnedFd};
 use std::os::unix::ffi::OsStringExt;
 use std::sync::OnceLock;
 
+use branchline_compute_shared::{AUTO_CONFIGURATION_PATH, CONFIGURATION_PATHS, append_checksum, strip_checksum};
 use branchline_compute_shared::{Backend, FileClass, FileError, LocalFile, SizeKey, classify_new_file, load_slru_file};
 use branchline_page_protocol::{encode_file_change, parse_slru_path};
 use branchline_postgres_format::{DatabaseDirectory, RelationPath};
@@ -21,8 +22,7 @@ use crate::pipeline;
 use crate::postgres::{is_in_recovery, read_global, sys};
 use crate::server::get_server;
 
-/// PostgreSQL replaces these files without WAL.
-const AUTO_CONFIGURATION_PATH: &str = "postgresql.auto.conf";
+/// PostgreSQL replaces this file without WAL.
 const STATISTICS_PATH: &str = "pg_stat/pgstat.stat";
 const RELATION_CACHE_SUFFIX: &str = "/pg_internal.init";
 
@@ -226,6 +226,13 @@ pub fn log_replacement(source: DataPath, target: DataPath) -> CallResult<()> {
         return Err(Error::refused(format!("a standby cannot change {}", target.relative)).into());
     }
     let contents = std::fs::read(source.relative).add_context(|| source.relative)?;
+    if !is_statistics {
+        // `ALTER SYSTEM` takes a missing file for an empty one.
+        if is_corrupt_configuration(target) {
+            return Err(Error::corruption(format!("{} is missing or damaged; swap the server", target.relative)).into());
+        }
+        std::fs::write(source.relative, append_checksum(&contents)).add_context(|| source.relative)?;
+    }
     log_noop_record(&encode_file_change(target.relative, Some(&contents))?);
     if !is_statistics {
         crate::time_barrier::log_time_barrier(branchline_types::Timestamp::now());
@@ -238,6 +245,15 @@ pub fn is_corrupt_cache_file(path: DataPath) -> bool {
     path.relative.ends_with(RELATION_CACHE_SUFFIX)
         && !std::fs::read(path.relative)
             .is_ok_and(|contents| get_server().has_recorded_contents(path.relative, &contents) == Ok(true))
+}
+
+pub fn is_corrupt_configuration(path: DataPath) -> bool {
+    CONFIGURATION_PATHS.contains(&path.relative)
+        && match std::fs::read(path.relative) {
+            Ok(file) => strip_checksum(&file).is_none(),
+            // The caller's own read reports any other error.
+            Err(error) => error.kind() == std::io::ErrorKind::NotFound,
+        }
 }
 
 /// Returns the file at `path` with its size, if it exists and has checksums.
