@@ -46,6 +46,7 @@ mod server;
 mod settings;
 mod slot_log;
 mod socket_permits;
+mod statement_hash;
 mod sync;
 mod unlogged;
 mod virtual_files;
@@ -77,6 +78,7 @@ pub use routing::{Routing, WriteFence};
 pub use server::{ServerConfig, SharedServer};
 pub use settings::{EARLY_RELEASE_SETTING, ENFORCED_SETTINGS, PIPELINED_COMMIT_SETTING};
 pub use slot_log::{SlotChange, SlotLog};
+pub use statement_hash::hash_statement;
 pub use unlogged::{FLUSH_UNLOGGED_SQL, STAGING_DIRECTORY, UnloggedState, format_staged_name};
 pub use wal::WalBatches;
 pub use wal_service::{

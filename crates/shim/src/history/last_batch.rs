@@ -6,6 +6,7 @@
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 
+use branchline_compute_shared::hash_statement;
 use branchline_types::TransactionSummary;
 
 use crate::postgres::{borrow_text, read_global, sys};
@@ -14,26 +15,6 @@ use crate::postgres::{borrow_text, read_global, sys};
 static CURRENT_HASH: AtomicU64 = AtomicU64::new(0);
 static PREVIOUS_HASH: AtomicU64 = AtomicU64::new(0);
 static HAS_REPEATED_STATEMENT: AtomicBool = AtomicBool::new(false);
-
-/// Ignores numbers, strings, and the lengths of their lists. It keeps operators, and the digits of names.
-fn hash_statement(mut hash: u64, text: &[u8]) -> u64 {
-    // An unpaired quote, as in a comment, starts no string.
-    let has_paired_quotes = text.iter().filter(|&&byte| byte == b'\'').count() % 2 == 0;
-    let (mut is_in_string, mut is_in_name) = (false, false);
-    for &byte in text {
-        if byte == b'\'' && has_paired_quotes {
-            is_in_string = !is_in_string;
-            continue;
-        }
-        let is_digit = byte.is_ascii_digit();
-        is_in_name =
-            byte.is_ascii_alphabetic() || !byte.is_ascii() || b"_$\"".contains(&byte) || is_in_name && is_digit;
-        if !is_in_string && (is_in_name || !(is_digit || byte == b',' || byte.is_ascii_whitespace())) {
-            hash = hash.wrapping_mul(0x100_0000_01b3) ^ u64::from(byte);
-        }
-    }
-    hash
-}
 
 /// # Safety
 /// `query` has run, and has not ended.
