@@ -179,7 +179,7 @@ impl Restorer<'_> {
         }
         let run_steps = async |timeout_millis| {
             let warnings = create_tables(session, self.plan).await?;
-            for entry in &self.plan.indexes {
+            for entry in self.plan.index_groups.iter().flatten() {
                 session.execute_statements(&self.plan.build_statements(entry)).await?;
             }
             complete_tables(session, self.plan).await?;
@@ -247,16 +247,19 @@ impl Restorer<'_> {
         })
         .await?;
 
-        context.report_progress(format!("building {} indexes", plan.indexes.len()));
-        let build_index = async |(_, target): &Worker, entry: &Entry| {
-            let query = "SELECT oid::text FROM pg_roles WHERE rolname = $1";
-            for owner in target.query_json(query, &[(&entry.definition.owner, Type::TEXT)]).await? {
-                target.apply_owner_settings(owner).await?;
+        context.report_progress(format!("building {} indexes", plan.index_groups.iter().flatten().count()));
+        let build_indexes = async |(_, target): &Worker, group: &Vec<Entry>| {
+            for entry in group {
+                let query = "SELECT oid::text FROM pg_roles WHERE rolname = $1";
+                for owner in target.query_json(query, &[(&entry.definition.owner, Type::TEXT)]).await? {
+                    target.apply_owner_settings(owner).await?;
+                }
+                repeat_after_deadlock(target, &plan.build_statements(entry)).await?;
+                target.restore_settings().await?;
             }
-            repeat_after_deadlock(target, &plan.build_statements(entry)).await?;
-            target.restore_settings().await
+            Ok(())
         };
-        run_in_parallel(&workers, plan.indexes.iter(), build_index).await?;
+        run_in_parallel(&workers, plan.index_groups.iter(), build_indexes).await?;
         complete_tables(session, plan).await?;
         let local_tables = plan.tables.iter().filter(|table| !table.has_foreign_rows);
         run_in_parallel(&workers, local_tables, async |(_, target), table| {

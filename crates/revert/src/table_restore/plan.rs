@@ -26,6 +26,14 @@ const LIST_TRIGGER_STATES: &str =
     FROM pg_trigger JOIN pg_constraint c ON c.oid = tgconstraint
     WHERE tgisinternal AND tgenabled <> 'O' AND ARRAY[conrelid, confrelid] && $1::regclass[]::oid[]";
 
+/// The indexes of each partition in `$1` that have the same columns, by the OIDs of their entries. For each of the parent's indexes,
+/// `ATTACH PARTITION` takes the oldest one that matches, ignoring its direction. So they must be created in the order of their parents.
+const LIST_SIMILAR_INDEXES: &str =
+    "SELECT json_agg(coalesce(k.oid, indexrelid)::int8 ORDER BY inhparent, indexrelid)::text
+    FROM pg_index JOIN pg_class c ON c.oid = indrelid LEFT JOIN pg_inherits ON inhrelid = indexrelid
+    LEFT JOIN pg_constraint k ON (conrelid, conindid) = (indrelid, indexrelid) AND contype IN ('p', 'u', 'x')
+    WHERE indrelid = ANY ($1::regclass[]) AND relispartition GROUP BY indrelid, indkey::text HAVING count(*) > 1";
+
 /// Names are qualified and quoted.
 #[derive(Debug, Deserialize)]
 pub struct Table {
@@ -83,8 +91,8 @@ pub struct Plan {
     pub tables: Vec<Table>,
     /// They create the tables and the dropped functions that those call, and precede the rows.
     pub creation: Vec<Entry>,
-    /// They follow the rows, in any order.
-    pub indexes: Vec<Entry>,
+    /// They follow the rows. The groups run in any order, and the entries of each in theirs.
+    pub index_groups: Vec<Vec<Entry>>,
     /// They follow the indexes.
     pub completion: Vec<Entry>,
     /// They affect other tables or roles, so they run in the transaction that publishes the tables.
@@ -195,6 +203,7 @@ impl Plan {
         move_to_staging(&session, &tables, roots, &schema_prefix, copy_name).await?;
         let staged_names = Vec::from_iter(tables.iter().map(|table| &table.staged_name));
         let trigger_states = session.query_json(LIST_TRIGGER_STATES, &[(&staged_names, Type::TEXT_ARRAY)]).await?;
+        let similar_indexes = session.query_json(LIST_SIMILAR_INDEXES, &[(&staged_names, Type::TEXT_ARRAY)]).await?;
         let types = TypeDefinitions::load(&session, &staged_names, false).await?;
         let mut calls = ObjectCalls::load(&session).await?;
         let mut sequences = Vec::new();
@@ -233,13 +242,13 @@ impl Plan {
             populated_views,
             schema_prefix,
             creation: Vec::new(),
-            indexes: Vec::new(),
+            index_groups: Vec::new(),
             completion: Vec::new(),
             publication: Vec::new(),
             altered_objects: Vec::new(),
             omitted_objects: Vec::new(),
         };
-        plan.assign_steps(entries, copy_name.is_some());
+        plan.assign_steps(entries, &similar_indexes, copy_name.is_some());
         plan.assign_parents(copy_name.is_some());
         Ok(plan)
     }
@@ -308,7 +317,7 @@ impl Plan {
         self.tables.iter().fold(message.to_owned(), replace_schema)
     }
 
-    fn assign_steps(&mut self, entries: Vec<Entry>, is_copy: bool) {
+    fn assign_steps(&mut self, entries: Vec<Entry>, similar_indexes: &[Vec<Oid>], is_copy: bool) {
         let remaining_objects = HashSet::<_>::from_iter(self.remaining_entries.iter().map(|entry| &entry.object));
         let unchanged =
             HashSet::<_>::from_iter(self.remaining_entries.iter().map(|entry| (&entry.object, &entry.definition)));
@@ -319,7 +328,7 @@ impl Plan {
         let foreign_keys = HashSet::<_>::from_iter(
             entries.iter().filter(|entry| entry.has_kind(&["FK CONSTRAINT"])).map(|entry| entry.id),
         );
-        let needed_functions = self.list_needed_functions(&entries);
+        let (needed_functions, mut indexes) = (self.list_needed_functions(&entries), Vec::new());
         for entry in entries {
             if unchanged.contains(&(&entry.object, &entry.definition))
                 || entry.has_kind(&["SCHEMA"])
@@ -338,18 +347,26 @@ impl Plan {
             } else if is_copy && (is_external || needs_foreign_key) {
                 let description = (!entry.has_kind(&["ACL", "COMMENT"])).then(|| self.describe_entry(&entry));
                 self.omitted_objects.extend(description);
+            } else if joins_other_table && entry.has_kind(&["INDEX ATTACH"]) {
+                // `ATTACH PARTITION` attaches the indexes that the parent has now.
             } else if is_external {
                 self.publication.push(entry);
             } else if entry.is_pre_data {
                 self.creation.push(entry);
             } else if entry.has_kind(&["INDEX", "CONSTRAINT"]) {
-                self.indexes.push(entry);
+                indexes.push(entry);
             } else if entry.has_kind(&["INDEX ATTACH", "CHECK CONSTRAINT"]) {
                 self.completion.push(entry);
             } else {
                 self.publication.push(entry);
             }
         }
+        for oids in similar_indexes {
+            let mut group = Vec::from_iter(indexes.extract_if(.., |entry| oids.contains(&entry.object.oid)));
+            group.sort_by_key(|entry| oids.iter().position(|oid| *oid == entry.object.oid));
+            self.index_groups.push(group);
+        }
+        self.index_groups.extend(indexes.into_iter().map(|entry| vec![entry]));
     }
 }
 

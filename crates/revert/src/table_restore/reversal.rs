@@ -44,6 +44,16 @@ fn require_same_schema(expected: &[Entry], actual: &[Entry]) -> Result<()> {
     }
 }
 
+/// `pg_dump` omits an invalid index, which the truncation of its table makes valid.
+async fn remove_rebuilt_indexes(source: &Session, truncated: &[Oid], later_schema: &mut Vec<Entry>) -> SqlResult<()> {
+    let query = "SELECT indexrelid::text FROM pg_index WHERE indrelid = ANY ($1) AND NOT (indisvalid AND indisready)";
+    let oids: Vec<Oid> = source.query_json(query, &[(&truncated, Type::OID_ARRAY)]).await?;
+    let indexes = later_schema.extract_if(.., |entry| entry.has_kind(&["INDEX"]) && oids.contains(&entry.object.oid));
+    let ids = HashSet::from_iter(indexes.map(|entry| entry.id));
+    later_schema.retain(|entry| !(entry.is_attribute() && entry.depends_on_any(&ids)));
+    Ok(())
+}
+
 /// The history has no rows of a foreign or an unlogged table, so the command must skip each one that the transaction truncated.
 async fn exclude_unlogged_tables(later: &Session, task: &RevertTask, truncated: &mut Vec<Oid>) -> SqlResult<()> {
     let mut skipped_tables = Vec::new();
@@ -121,7 +131,7 @@ pub async fn run_table_reversal(context: &JobContext, task: RevertTask) -> Resul
     if truncated.is_empty() == dropped.is_empty() {
         return Err(build_refusal("the transaction did not only drop, or only truncate, existing tables"));
     }
-    let later_schema = dump_schema(context, &after, &later).await?;
+    let mut later_schema = dump_schema(context, &after, &later).await?;
     let request = format!("revert {} at {}", commit.xid, commit.record_end_lsn);
     let reverter = Reverter { context, task: &task, database, before: &before, source: &source, request };
     if truncated.is_empty() {
@@ -144,6 +154,7 @@ pub async fn run_table_reversal(context: &JobContext, task: RevertTask) -> Resul
         }
         Ok(reverter.build_report(&plan.tables, reverter.revert_drop(&plan).await?))
     } else {
+        remove_rebuilt_indexes(&source, &truncated, &mut later_schema).await?;
         require_same_schema(&dump_schema(context, &before, &source).await?, &later_schema)?;
         exclude_unlogged_tables(&later, &task, &mut truncated).await?;
         let mut tables = load_tables(&source, &truncated, "", None).await?;
