@@ -101,7 +101,10 @@ OPTIONS_SCHEMA = """CREATE ROLE app; CREATE EXTENSION dblink; CREATE EXTENSION p
     CREATE INDEX by_note ON orders (lower(note)); CREATE TABLE carts (id int); CREATE TABLE old_carts () INHERITS (carts);
     CREATE TABLE events (day int NOT NULL) PARTITION BY LIST (day); CREATE TABLE monday PARTITION OF events (PRIMARY KEY (day)) DEFAULT;
     ALTER TABLE ONLY events ADD PRIMARY KEY (day); CREATE TYPE span AS RANGE (SUBTYPE = text);
-    CREATE AGGREGATE total(int) (SFUNC = int4pl, STYPE = int); CREATE OPERATOR === (FUNCTION = int4eq, LEFTARG = int, RIGHTARG = int)"""
+    CREATE AGGREGATE total(int) (SFUNC = int4pl, STYPE = int); CREATE OPERATOR === (FUNCTION = int4eq, LEFTARG = int, RIGHTARG = int);
+    CREATE SCHEMA jobs; ALTER EXTENSION dblink ADD SCHEMA jobs; CREATE SEQUENCE numbers; CREATE FUNCTION one() RETURNS int RETURN 1;
+    CREATE ROLE lead; CREATE TABLE notes (); GRANT SELECT ON notes TO lead WITH GRANT OPTION; GRANT SELECT ON notes TO app;
+    CREATE TABLE bills (id int NOT NULL); CREATE TABLE old_bills () INHERITS (bills); CREATE OPERATOR FAMILY loose USING btree"""
 # A statement, and a part of the name of an object that it changes.
 OPTION_CHANGES = [
     ("ALTER ROLE ALL SET work_mem = '9MB'", "postgres"),
@@ -119,6 +122,18 @@ OPTION_CHANGES = [
     ('DROP TYPE span; CREATE TYPE span AS RANGE (SUBTYPE = text, COLLATION = "C")', "span"),
     ("CREATE OR REPLACE AGGREGATE total(int) (SFUNC = int4pl, STYPE = int, PARALLEL = SAFE)", "total"),
     ("ALTER OPERATOR === (int, int) SET (HASHES)", "==="),
+    ("GRANT ALL ON SCHEMA jobs TO app", "jobs"),
+    ("GRANT USAGE ON FOREIGN DATA WRAPPER postgres_fdw TO app", "postgres_fdw"),
+    ("REVOKE USAGE ON LANGUAGE plpgsql FROM PUBLIC", "plpgsql"),
+    ("REVOKE SELECT ON information_schema.tables FROM PUBLIC", "information_schema.tables"),
+    ("GRANT CREATE ON SCHEMA pg_catalog TO app", "pg_catalog"),
+    ("GRANT SELECT (ctid) ON carts TO app", "carts.ctid"),
+    ("GRANT SELECT (last_value) ON numbers TO app", "numbers.last_value"),
+    ("SET ROLE lead; GRANT SELECT ON notes TO app; RESET ROLE", "public.notes"),
+    ("ALTER FUNCTION one DEPENDS ON EXTENSION dblink", "public.one"),
+    ("ALTER TABLE old_bills ALTER id SET NOT NULL", "old_bills"),
+    ("ALTER OPERATOR FAMILY loose USING btree ADD OPERATOR 1 < (int, int)", "loose"),
+    ("CREATE TEXT SEARCH TEMPLATE plain (LEXIZE = dsimple_lexize)", "plain"),
 ]
 
 

@@ -31,22 +31,26 @@ SELECT tableoid, oid, 0, NULL, NULL, NULL, concat_ws(E'\n', pg_get_constraintdef
     (SELECT string_agg(DISTINCT concat(CASE tgenabled WHEN 'D' THEN 'DISABLE' WHEN 'R' THEN 'ENABLE REPLICA' ELSE 'ENABLE ALWAYS' END,
         ' TRIGGER ON ', tgrelid::regclass, ' EXECUTE ', tgfoid::regproc) COLLATE "C", E'\n')
     FROM pg_trigger WHERE tgconstraint = pg_constraint.oid AND tgenabled <> 'O'))
-FROM pg_constraint WHERE contype <> 't' AND (contype <> 'n' OR NOT convalidated OR conrelid = 0 OR connoinherit
+FROM pg_constraint WHERE contype <> 't' AND (contype <> 'n' OR NOT convalidated OR conrelid = 0 OR connoinherit OR conislocal AND coninhcount > 0
     OR (tableoid, oid) IN (SELECT classoid, objoid FROM pg_description));
 
--- Built-in objects, members of extensions and tables' row types have no definition here, but users can change their privileges.
+-- Built-in objects, members of extensions, tables' row types, system columns and sequences' columns have no definition here, but
+-- users can change their privileges. The second column says so of an object that a user has created.
 SELECT catalog, id, column_number, owner, privileges, acl_kind, 'CHANGED PRIVILEGES' FROM (
-    SELECT tableoid, oid, 0, pronamespace, proowner, proacl, 'f' FROM pg_proc
-    UNION ALL SELECT tableoid, oid, 0, relnamespace, relowner, relacl, CASE relkind WHEN 'S' THEN 's' ELSE 'r' END FROM pg_class
-    UNION ALL SELECT pg_class.tableoid, oid, attnum, relnamespace, relowner, attacl, 'c' FROM pg_attribute JOIN pg_class ON oid = attrelid
-    UNION ALL SELECT tableoid, oid, 0, typnamespace, typowner, typacl, 'T' FROM pg_type
-) AS objects (catalog, id, column_number, schema, owner, privileges, acl_kind)
+    SELECT tableoid, false, oid, 0, proowner, proacl, 'f' FROM pg_proc
+    UNION ALL SELECT tableoid, false, oid, 0, relowner, relacl, CASE relkind WHEN 'S' THEN 's' ELSE 'r' END FROM pg_class
+    UNION ALL SELECT pg_class.tableoid, attnum < 0 OR relkind = 'S', oid, attnum, relowner, attacl, 'c'
+        FROM pg_attribute JOIN pg_class ON oid = attrelid WHERE NOT attisdropped
+    UNION ALL SELECT tableoid, oid IN (SELECT reltype FROM pg_class WHERE relkind <> 'c'), oid, 0, typowner, typacl, 'T' FROM pg_type
+    UNION ALL SELECT tableoid, false, oid, 0, nspowner, nspacl, 'n' FROM pg_namespace WHERE oid >= 16384 OR nspname ^@ 'pg_'
+    UNION ALL SELECT tableoid, true, oid, 0, lanowner, lanacl, 'l' FROM pg_language
+    UNION ALL SELECT tableoid, false, oid, 0, fdwowner, fdwacl, 'F' FROM pg_foreign_data_wrapper
+    UNION ALL SELECT tableoid, false, oid, 0, srvowner, srvacl, 'S' FROM pg_foreign_server
+) AS objects (catalog, lacks_definition, id, column_number, owner, privileges, acl_kind)
 LEFT JOIN pg_init_privs ON (classoid, objoid, objsubid) = (catalog, id, column_number),
     coalesce(initprivs, acldefault(acl_kind::"char", owner)) AS initial
-WHERE privileges IS NOT NULL AND NOT (privileges @> initial AND initial @> privileges)
-    AND schema IS DISTINCT FROM to_regnamespace('information_schema') AND (id < 16384
-        OR (catalog, id) IN (SELECT classid, objid FROM pg_depend WHERE refclassid = 'pg_extension'::regclass AND deptype = 'e')
-        OR acl_kind = 'T' AND id IN (SELECT reltype FROM pg_class WHERE relkind <> 'c'));
+WHERE privileges IS NOT NULL AND NOT (privileges @> initial AND initial @> privileges) AND (id < 16384 OR lacks_definition
+    OR (catalog, id) IN (SELECT classid, objid FROM pg_depend WHERE refclassid = 'pg_extension'::regclass AND deptype = 'e'));
 
 SELECT tableoid, oid, 0, relowner, relacl, CASE relkind WHEN 'S' THEN 's' ELSE 'r' END, concat_ws(E'\n',
     CASE WHEN relkind IN ('v', 'm') THEN pg_get_viewdef(oid)
@@ -121,6 +125,16 @@ SELECT tableoid, oid, 0, opcowner, NULL, NULL, concat_ws(E'\n', concat(CASE WHEN
     (SELECT string_agg(DISTINCT concat_ws(' ', 'OPERATOR', amopstrategy, amopopr::regoperator), E'\n') FROM pg_amop WHERE amopfamily = opcfamily),
     (SELECT string_agg(DISTINCT concat_ws(' ', 'FUNCTION', amprocnum, amproc), E'\n') FROM pg_amproc WHERE amprocfamily = opcfamily))
 FROM pg_opclass
+UNION ALL
+-- A class's definition has the members of its family.
+SELECT tableoid, oid, 0, opfowner, NULL, NULL, CASE WHEN oid NOT IN (SELECT opcfamily FROM pg_opclass) THEN concat_ws(E'\n',
+    (SELECT string_agg(DISTINCT concat_ws(' ', 'OPERATOR', amopstrategy, amopopr::regoperator), E'\n') FROM pg_amop WHERE amopfamily = pg_opfamily.oid),
+    (SELECT string_agg(DISTINCT concat_ws(' ', 'FUNCTION', amprocnum, amproc), E'\n') FROM pg_amproc WHERE amprocfamily = pg_opfamily.oid)) END
+FROM pg_opfamily
+UNION ALL
+SELECT tableoid, oid, 0, NULL, NULL, NULL, concat_ws(' ', 'INIT', tmplinit, 'LEXIZE', tmpllexize) FROM pg_ts_template
+UNION ALL
+SELECT tableoid, oid, 0, NULL, NULL, NULL, concat_ws(' ', prsstart, prstoken, prsend, prsheadline, prslextype) FROM pg_ts_parser
 UNION ALL
 SELECT tableoid, oid, 0, NULL, NULL, NULL, concat(
     CASE castmethod WHEN 'f' THEN 'WITH FUNCTION ' || castfunc::regprocedure::text WHEN 'i' THEN 'WITH INOUT' ELSE 'WITHOUT FUNCTION' END,

@@ -6,17 +6,20 @@ SELECT coalesce(json_agg(ARRAY[identified.identity, identified.type, concat_ws(E
     CASE WHEN privileges IS NOT NULL THEN (
         SELECT string_agg(line, E'\n' ORDER BY line COLLATE "C") FROM (
             SELECT concat('GRANT ', string_agg(privilege_type, ', ' ORDER BY privilege_type COLLATE "C"), ' TO ',
-                coalesce(nullif(grantee, 0)::regrole::text, 'PUBLIC'), CASE WHEN is_grantable THEN ' WITH GRANT OPTION' END)
-            FROM (SELECT grantee, privilege_type, is_grantable FROM aclexplode(nullif(privileges, '{}'))
-                EXCEPT SELECT grantee, privilege_type, is_grantable FROM aclexplode(acldefault(acl_kind::"char", owner))) AS added
+                coalesce(nullif(grantee, 0)::regrole::text, 'PUBLIC'), CASE WHEN is_grantable THEN ' WITH GRANT OPTION' END,
+                CASE WHEN grantor <> coalesce(owner, (SELECT relowner FROM pg_class WHERE oid = id AND column_number <> 0))
+                    THEN ' GRANTED BY ' || grantor::regrole::text END)
+            FROM (SELECT * FROM aclexplode(nullif(privileges, '{}')) EXCEPT SELECT * FROM aclexplode(acldefault(acl_kind::"char", owner))) AS added
             WHERE NOT (grantee IS NOT DISTINCT FROM to_regrole('branch_owner')::oid AND privilege_type = 'CREATE')
-            GROUP BY grantee, is_grantable
+            GROUP BY grantor, grantee, is_grantable
             UNION ALL
             SELECT concat('REVOKE ', string_agg(privilege_type, ', ' ORDER BY privilege_type COLLATE "C"), ' FROM ',
                 coalesce(nullif(grantee, 0)::regrole::text, 'PUBLIC'))
             FROM (SELECT grantee, privilege_type FROM aclexplode(acldefault(acl_kind::"char", owner))
                 EXCEPT SELECT grantee, privilege_type FROM aclexplode(nullif(privileges, '{}'))) AS removed
             GROUP BY grantee) AS lines (line)) END,
+    (SELECT 'DEPENDS ON EXTENSION ' || string_agg(quote_ident(extname), ', ' ORDER BY extname) FROM pg_depend
+        JOIN pg_extension ON pg_extension.oid = refobjid WHERE (classid, objid, objsubid, deptype) = (catalog, id, column_number, 'x')),
     'COMMENT ' || quote_literal(description)), coalesce((
 {attributes}
     ), '')]), '[]')
