@@ -2,6 +2,8 @@
 
 import time
 
+import psutil
+
 from reproductions.harness import (
     QueryFailure,
     assert_equal,
@@ -17,6 +19,7 @@ from reproductions.harness import (
 )
 from reproductions.support.access import CREATE_APPLICATION_ROLE, replace_login
 from reproductions.support.databases import CLUSTER_FLAGS, COUNT_ORDERS, CREATE_PLAIN_ORDERS
+from reproductions.support.nodes import pause_processes
 from reproductions.support.sessions import BEGIN_REPORT, Database
 
 APPLICATION_BACKENDS = "FROM pg_stat_activity WHERE usename = 'app'"
@@ -101,3 +104,17 @@ def check_terminated_query_on_replica_does_not_run_again(context):
     require_equal("terminated backends", run_statement(administrator, TERMINATE_APPLICATION), [(REPORT_COUNT,)])
     results = [future.result(REPORT_SECONDS * 2) for future in futures]
     assert_equal("terminated queries that returned their rows", results.count([(1,)]), 0)
+
+
+@define_case(timeout_seconds=90)
+def check_connection_does_not_move_before_its_backend_handles_termination(context):
+    """Trigger: a terminated backend is paused until after a swap. Its neighbor must move."""
+    database = create_database(context)
+    connection, neighbor = (context.open_connection(database.writes_uri) for _ in range(2))
+    [(pid,)] = run_statement(connection, "SELECT pg_backend_pid()")
+    with pause_processes([psutil.Process(pid)] if context.should_inject_fault else []):
+        require_equal("termination", run_statement(neighbor, f"SELECT pg_terminate_backend({pid})"), [(True,)])
+        database.require_swap()
+        result = try_statement(connection, INSERT_ORDER)
+    assert_true(isinstance(result, QueryFailure), f"the terminated connection continued: {result=}")
+    assert_equal("orders", try_statement(neighbor, COUNT_ORDERS), [(0,)])

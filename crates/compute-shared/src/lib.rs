@@ -48,6 +48,7 @@ mod slot_log;
 mod socket_permits;
 mod statement_hash;
 mod sync;
+mod terminations;
 mod unlogged;
 mod virtual_files;
 mod wal;
@@ -110,6 +111,8 @@ pub const PREFETCH_VALUE_SEPARATOR: char = '\x1f';
 pub const DESCRIPTORS_VARIABLE: &str = "BRANCHLINE_DESCRIPTORS";
 /// Returns once the log has committed all WAL in a primary's buffers. It requires a superuser.
 pub const FLUSH_WAL_SQL: &str = "SET branchline.run_task = flush_wal";
+/// Makes the session ignore `pg_terminate_backend` and `pg_cancel_backend` once a later statement has succeeded.
+pub const IGNORE_SIGNALS_SQL: &str = "SET branchline.run_task = ignore_signals";
 /// Makes a primary log the changed pages of its free-space maps, without the cost of a checkpoint. It requires a superuser.
 pub const LOG_FREE_SPACE_SQL: &str = "SET branchline.run_task = log_free_space";
 /// Makes a primary write and log `pg_stat/pgstat.stat`. It requires a superuser.

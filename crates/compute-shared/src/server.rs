@@ -28,6 +28,7 @@ use crate::release::ReleaseState;
 use crate::routing::{Routing, RoutingCache, SharedRouting};
 use crate::socket_permits::SocketPermits;
 use crate::sync::ClosedFlag;
+use crate::terminations::Terminations;
 use crate::unlogged::UnloggedState;
 use crate::virtual_files::VirtualFork;
 use crate::wal::WalRing;
@@ -71,6 +72,7 @@ pub(crate) struct Header {
     pub jobs: JobState,
     pub socket_permits: SocketPermits,
     pub process_classes: ProcessClasses,
+    pub terminations: Terminations,
     pub job_gate: JobGate,
     pub pages: PageState,
     pub unlogged: UnloggedState,

@@ -15,7 +15,7 @@ use tokio::net::TcpStream;
 use tokio::time::timeout;
 
 use crate::directory::Target;
-use crate::peer::{Peer, configure_socket};
+use crate::peer::{Peer, configure_socket, split_message};
 use crate::protocol::{
     CANCEL_REQUEST_CODE, Fields, Messages, PROTOCOL_MAJOR_VERSION, SqlError, SqlResult, authentication, is_fatal_error,
     request, response, sqlstate,
@@ -26,6 +26,7 @@ use crate::tls::BackendTls;
 use crate::upstream::{BackendGrant, Upstream};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
+const INPUT_TIMEOUT: Duration = Duration::from_millis(100);
 /// Bounds the responses of one internal exchange, which can repeat a connection's whole state.
 const MAX_RESULT_BYTES: usize = 256 << 20;
 
@@ -345,6 +346,34 @@ impl Backend {
             }
         }
         Ok(result)
+    }
+
+    /// Returns once the backend has sent a last error with [`ErrorMark::Terminated`], or has closed its connection without
+    /// one. It consumes no message.
+    pub async fn wait_for_exit(&mut self) {
+        while !self.find_termination() && self.peer.receive_bytes().await.is_ok() {}
+    }
+
+    /// Tells whether the backend was terminated, also if that error has only reached the socket.
+    pub async fn poll_termination(&mut self) -> bool {
+        let receive_input = async {
+            while !self.find_termination() && self.peer.is_socket_readable() && self.peer.receive_bytes().await.is_ok()
+            {
+            }
+        };
+        // The buffer can be full, or a TLS record incomplete.
+        drop(timeout(INPUT_TIMEOUT, receive_input).await);
+        self.was_terminated
+    }
+
+    fn find_termination(&mut self) -> bool {
+        let mut bytes = self.peer.get_unaccepted_bytes();
+        while let Ok(Some(message)) = split_message(bytes) {
+            self.was_terminated |=
+                message.tag == response::ERROR && ErrorMark::split_from(message.body).0 == Some(ErrorMark::Terminated);
+            bytes = bytes.get(message.size..).unwrap_or_default();
+        }
+        self.was_terminated
     }
 
     /// Makes the backend ignore every request up to the next `Sync`, as after any error in a batch.

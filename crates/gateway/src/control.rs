@@ -2,14 +2,15 @@
 //!
 //! A call changes its branch's [`SwapState`], signals the sessions, and waits until they report that generation.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use branchline_rpc::RpcRouter;
 use branchline_rpc::calls::gateway::{
     AttachListeners, CancelQuery, CancelSwap, ConnectionReport, PREPARE_TIMEOUT, PacePreparations, PrepareRoute,
-    PrepareSwap, ResumeConnections, ServerAddress, SwapReport, SyncRoute, TransferReaderLocks, WaitForBackends,
+    PrepareSwap, ResumeConnections, ServerAddress, SwapReport, SyncRoute, TerminatedBackends, TransferReaderLocks,
+    WaitForBackends,
 };
 use branchline_session_protocol::RelationLock;
 use branchline_types::{BranchId, Result};
@@ -244,8 +245,22 @@ impl Gateway {
         }
     }
 
+    /// Must precede `follow_promotion`.
+    fn record_terminations(&self, branch: BranchId, terminated: Option<TerminatedBackends>) {
+        let Some(TerminatedBackends { compute, pids }) = terminated.filter(|list| !list.pids.is_empty()) else {
+            return;
+        };
+        let pids = HashSet::<i32>::from_iter(pids);
+        for handle in self.list_branch_sessions(branch) {
+            let mut progress = handle.progress.lock();
+            progress.is_terminated |= progress.target.as_ref().is_some_and(|target| target.server.compute == compute)
+                && pids.contains(&progress.cancel_target.get_pid());
+        }
+    }
+
     async fn attach_listeners(self: Arc<Self>, call: AttachListeners) -> Result<Vec<ConnectionReport>> {
-        let AttachListeners { branch, server } = call;
+        let AttachListeners { branch, server, terminated } = call;
+        self.record_terminations(branch, terminated);
         // The swap has listed the others already.
         let is_movable = |progress: &Progress| progress.blocking_reason.is_none() && progress.login_refusal.is_none();
         let mut listeners = self.list_branch_sessions(branch);
@@ -270,6 +285,7 @@ impl Gateway {
     }
 
     async fn resume_connections(self: Arc<Self>, call: ResumeConnections) -> Result<()> {
+        self.record_terminations(call.branch, call.terminated);
         // Sessions read the swap state before the target, so none sees the hold's end without the new server.
         if let Some(server) = &call.server {
             self.follow_promotion(call.branch, server);

@@ -23,7 +23,7 @@ use crate::route::{RouteName, StartupParameters};
 use crate::session::Session;
 use crate::startup::{FirstRequest, Negotiated, Startup, negotiate_stream};
 
-const CANCEL_TIMEOUT: Duration = Duration::from_secs(5);
+pub const CANCEL_TIMEOUT: Duration = Duration::from_secs(5);
 const ERROR_DELIVERY_TIMEOUT: Duration = Duration::from_secs(5);
 
 pub fn find_parameter<'a>(parameters: &'a StartupParameters, name: &str) -> Option<&'a [u8]> {

@@ -140,6 +140,10 @@ impl Peer {
         self.received > self.accepted
     }
 
+    pub fn get_unaccepted_bytes(&self) -> &[u8] {
+        self.get_bytes(self.accepted.min(self.received), self.received)
+    }
+
     /// Returns the forwarded bytes from `position` on, if the buffer still holds them.
     pub fn get_retained_bytes(&self, position: u64) -> Option<&[u8]> {
         (position >= self.base).then(|| self.get_bytes(position, self.forwarded))

@@ -66,6 +66,8 @@ pub struct Progress {
     pub login_refusal: Option<String>,
     /// The backend has not yet answered the requests that restore the session's state.
     pub is_restoration_unconfirmed: bool,
+    /// One of the session's backends was terminated, so it must not continue on another.
+    pub is_terminated: bool,
     /// The session has ended with an error.
     pub has_failed: bool,
 }

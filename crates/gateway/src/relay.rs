@@ -319,6 +319,7 @@ impl Relay {
                 response::ERROR => {
                     let (mark, fields) = ErrorMark::split_from(&body);
                     let error = SqlError(fields.to_vec());
+                    backend.was_terminated = mark == Some(ErrorMark::Terminated);
                     if mark == Some(ErrorMark::FailedRestoration) || error.is_orderly_exit() {
                         self.restoration_error = Some(error);
                     }

@@ -87,6 +87,7 @@ mod statement_start;
 mod statement_statistics;
 mod system_v_memory;
 mod tasks;
+mod termination;
 mod time_barrier;
 mod token_confinement;
 mod unlogged;

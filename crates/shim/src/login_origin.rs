@@ -87,6 +87,7 @@ pub fn check_login(socket: c_int) {
         raise_error(sys::FATAL, CANNOT_CONNECT_NOW, "the server is stopping, because it was idle".to_owned());
     }
     if let Some(server) = find_server() {
+        server.clear_termination(std::process::id());
         server.set_process_class(match origin {
             LoginOrigin::Gateway => ProcessClass::Gateway,
             LoginOrigin::DirectClient => ProcessClass::DirectClient,

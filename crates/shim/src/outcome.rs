@@ -7,6 +7,7 @@ use branchline_session_protocol::{ErrorMark, INTERNAL_STATEMENT, REPLACEMENT_MES
 use crate::errors::{INDEX_CONFLICT, REPLAY_CONFLICT, find_field, has_field};
 use crate::postgres::{has_transaction_id, sys};
 use crate::server::find_server;
+use crate::termination::is_termination;
 use crate::without_xid::was_writable;
 use crate::{admission, release};
 
@@ -68,7 +69,8 @@ pub fn finish_batch() {
 /// can have continued a portal, which passes no hook.
 pub fn amend_error(body: &[u8], has_cursors: impl FnOnce() -> bool) -> Option<Vec<u8>> {
     if !has_field(body, b"VERROR") {
-        return is_termination(body).then(|| ErrorMark::Terminated.prepend_to(body));
+        return (body.len() <= MAX_MARKED_BYTES && is_termination(body))
+            .then(|| ErrorMark::Terminated.prepend_to(body));
     }
     if let Some(refusal) = find_server().and_then(|_| encode_refusal(body, has_cursors)) {
         return Some(refusal);
@@ -80,17 +82,6 @@ pub fn amend_error(body: &[u8], has_cursors: impl FnOnce() -> bool) -> Option<Ve
     let is_cancelled = has_field(body, b"C57014") || (has_field(body, b"C26000") && names_internal_statement());
     (is_cancelled && !MAY_HAVE_COMMITTED.get() && body.len() <= MAX_MARKED_BYTES)
         .then(|| ErrorMark::CancelledUncommitted.prepend_to(body))
-}
-
-/// A shutdown sends the same signal as `pg_terminate_backend`, but first writes its state to the last line of the lock file.
-/// The agent of a replaced server ends its backends with that function, and their sessions must move.
-fn is_termination(body: &[u8]) -> bool {
-    let is_running = |text: String| matches!(text.split_whitespace().next_back(), Some("ready" | "standby"));
-    has_field(body, b"C57P01")
-        && find_field(body, b"R") == b"ProcessInterrupts"
-        && body.len() <= MAX_MARKED_BYTES
-        && find_server().is_none_or(|server| server.is_replica() || server.has_lease())
-        && std::fs::read_to_string("postmaster.pid").is_ok_and(is_running)
 }
 
 /// A replica that lags cancels even short queries for its replay. Such a batch has had no effect outside the session.

@@ -204,10 +204,16 @@ fn refuse_server_state_change(call: Call) -> usize {
 
 /// A standby allows these. On a replaced server they would report success, and miss the server that clients use.
 fn refuse_after_release(call: Call) -> usize {
-    if crate::release::is_released_reader() {
-        crate::release::refuse_statement();
-    }
-    call.run_original()
+    let check_release = || {
+        if crate::release::is_released_reader() {
+            crate::release::refuse_statement();
+        }
+    };
+    check_release();
+    let result = call.run_original();
+    // The swap misses a termination that the release has overtaken.
+    check_release();
+    result
 }
 
 /// Refuses a relation lock that would block writers.

@@ -42,6 +42,10 @@ unsafe extern "C" fn run_task(value: *mut *mut c_char, _: *mut *mut c_void, sour
             CurrentProcess.flush_wal(CurrentProcess.get_wal_position());
             Ok(())
         }
+        b"ignore_signals" => {
+            crate::termination::ignore_signals();
+            Ok(())
+        }
         b"log_free_space" => {
             log_free_space_maps();
             Ok(())

@@ -100,7 +100,7 @@ impl Attempt<'_> {
             Err(error) if error.is_retryable() => Ok(SwitchOutcome::Blocked(error.message)),
             Err(error) => Err(error),
         };
-        let resumption = ResumeConnections { branch: self.compute.branch, server: None };
+        let resumption = ResumeConnections { branch: self.compute.branch, server: None, terminated: None };
         self.gateways.send_notification(&resumption, CALL_TIMEOUT).await;
         outcome
     }
@@ -302,7 +302,8 @@ impl Attempt<'_> {
             release.confirm_promotion();
             Ok::<_, Error>((release_time, start_time.elapsed()))
         };
-        let resumption = ResumeConnections { branch, server: Some(server.clone()) };
+        let terminated = Some(TerminatedBackends { compute: self.compute.id, pids: shared.list_terminated_pids() });
+        let resumption = ResumeConnections { branch, server: Some(server.clone()), terminated: terminated.clone() };
         // The held requests travel during the handover, and wait in the new server for its promotion. Listeners must
         // register there before any of them runs, which a standby refuses.
         let resume_early = async {
@@ -315,7 +316,7 @@ impl Attempt<'_> {
         let mut ended_listeners = Vec::new();
         if has_listeners {
             // A gateway waits for its listeners for as long as `CALL_TIMEOUT`.
-            let attachment = AttachListeners { branch, server };
+            let attachment = AttachListeners { branch, server, terminated };
             ended_listeners = self.gateways.send_notification(&attachment, CALL_TIMEOUT * 5 / 4).await.concat();
             self.gateways.send_notification(&resumption, CALL_TIMEOUT).await;
         }

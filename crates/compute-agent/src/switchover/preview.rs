@@ -52,7 +52,7 @@ pub async fn preview_switch(rpc: &RpcClient, compute: &Compute, call: &PreviewSw
     check_unlogged_count(server, call.is_forced).await?;
     let gateways = Gateways { rpc, addresses: &call.gateway_addresses };
     let report = observe_connections(&gateways, branch).await;
-    gateways.send_notification(&ResumeConnections { branch, server: None }, CALL_TIMEOUT).await;
+    gateways.send_notification(&ResumeConnections { branch, server: None, terminated: None }, CALL_TIMEOUT).await;
     drop(guard);
     let mut report = report?;
     match list_catalog_lockers(server, false).await {

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use branchline_compute_shared::FLUSH_WAL_SQL;
+use branchline_compute_shared::{FLUSH_WAL_SQL, IGNORE_SIGNALS_SQL};
 use branchline_rpc::RpcClient;
 use branchline_rpc::calls::agent::{AttemptSwitch, GetStandbyStatus, StandbyStatus};
 use branchline_rpc::calls::gateway::{ConnectionReport, ServerAddress};
@@ -136,7 +136,11 @@ impl<'a> Replacement<'a> {
                 limits.check_use(session).await?;
             }
             // Replay of the last transactions can wait for a page server, or exceed a lowered limit.
-            session.batch_execute(FLUSH_WAL_SQL).await.map_err(convert_sql_error)?;
+            // The session's next flush follows the release, where its failure would restart the server.
+            session
+                .batch_execute(&format!("{IGNORE_SIGNALS_SQL}; {FLUSH_WAL_SQL}"))
+                .await
+                .map_err(convert_sql_error)?;
             let head_lsn = self.primary.writer.get_committed_position().lsn;
             let request = GetStandbyStatus { compute: self.call.replacement, head_lsn };
             loop {

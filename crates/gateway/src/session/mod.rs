@@ -7,6 +7,7 @@ mod lending;
 mod moving;
 mod replicas;
 mod spare;
+mod termination;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -266,11 +267,23 @@ impl<'a> Session<'a> {
 
             self.schedule_loan(&backend);
             let forwarding = self.relay.forward_messages(&mut backend, self.handle, mode);
-            let exit = match timeout_exit {
-                Some((deadline, exit)) => timeout_at(deadline, forwarding).await.unwrap_or(Ok(exit)),
-                None => forwarding.await,
+            let wait_for_exit = async {
+                match timeout_exit {
+                    Some((deadline, exit)) => timeout_at(deadline, forwarding).await.unwrap_or(Ok(exit)),
+                    None => forwarding.await,
+                }
+            };
+            // The spare is the only backend of a reader that the branch's clients can see.
+            let exit = match self.spare.as_mut().filter(|spare| is_replaced && spare.is_swap) {
+                Some(spare) => tokio::select! {
+                    biased;
+                    () = spare.wait_for_termination(self.handle) => None,
+                    exit = wait_for_exit => Some(exit),
+                },
+                None => Some(wait_for_exit.await),
             };
             self.relay.is_mid_response = !backend.peer.is_forwarded();
+            let Some(exit) = exit else { return Err(self.end_terminated_reader(&backend, is_reader)) };
             match exit? {
                 RelayExit::Signalled | RelayExit::Stopped => {}
                 RelayExit::Lendable => self.lend_socket(&mut backend).await?,
@@ -316,6 +329,7 @@ impl<'a> Session<'a> {
     }
 
     fn leave_closed_backend(&mut self, backend: Backend, error: Option<SqlError>) -> SqlResult<Departure> {
+        self.handle.progress.lock().is_terminated |= backend.was_terminated;
         if self.relay.tracker.needs_sync() {
             self.unreported_requests = self.list_unreported_requests()?;
             self.unreported_descriptions = std::mem::take(&mut self.relay.tracker.named_descriptions);
@@ -327,7 +341,7 @@ impl<'a> Session<'a> {
             && !(error.is_transient() && self.rewind_requests().is_some())
         {
             self.relay.tracker.discard_pending();
-            return Err(self.report_refusal(&error));
+            return Err(if backend.was_terminated { error } else { self.report_refusal(&error) });
         }
         if !self.relay.tracker.has_pending_requests()
             && let Some(departure) = self.unconfirmed_departure.take()

@@ -96,6 +96,7 @@ impl Session<'_> {
     }
 
     fn check_movable(&self, departure: &Departure, target: Option<&Target>) -> SqlResult<()> {
+        self.handle.check_termination()?;
         // Only a hold of every connection keeps others from notifying before the registrations are restored.
         let stays_on_branch = target.is_none_or(|target| target.branch == departure.target.branch);
         let is_held = || {
@@ -142,12 +143,14 @@ impl Session<'_> {
             && self.gateway.directory.has_stayed_at(route, &departure.target)
             && !self.relay.tracker.is_in_transaction()
             && let Some(mut backend) = departure.backend.take()
-            && self.gateway.run_attempt(route, route_target, backend.adopt_route_version(version)).await.is_ok()
         {
-            backend.target = target.clone();
-            self.relay.tracker.unnamed_statement.record_backend_change();
-            self.report_parameters(&departure.parameters, &mut backend).await?;
-            return Ok(Ok(backend));
+            if self.gateway.run_attempt(route, route_target, backend.adopt_route_version(version)).await.is_ok() {
+                backend.target = target.clone();
+                self.relay.tracker.unnamed_statement.record_backend_change();
+                self.report_parameters(&departure.parameters, &mut backend).await?;
+                return Ok(Ok(backend));
+            }
+            self.handle.observe_backend(&mut backend).await;
         }
         self.check_movable(departure, Some(target))?;
         let started_at = Instant::now();
@@ -156,6 +159,10 @@ impl Session<'_> {
         }
         let gateway = self.gateway;
         let arrival = gateway.run_attempt(route, route_target, self.open_restored_backend(departure, target)).await;
+        if let Some(backend) = &mut departure.backend {
+            self.handle.observe_backend(backend).await;
+        }
+        self.handle.check_termination()?;
         // A server that still checks logins ended this one backend on purpose, as `pg_terminate_backend` does.
         let is_running = !arrival.as_ref().is_err_and(|error| error.is_transient());
         if let Some(termination) =
@@ -186,6 +193,7 @@ impl Session<'_> {
         if let Ok(Ok(())) = timeout(TYPE_DESCRIPTION_TIMEOUT, backend.describe_final_types()).await {
             departure.state.statements = std::mem::take(&mut backend.state.statements);
         }
+        self.handle.observe_backend(&mut backend).await;
     }
 
     async fn open_restored_backend(&mut self, departure: &mut Departure, target: &Target) -> SqlResult<Backend> {
@@ -197,6 +205,7 @@ impl Session<'_> {
         self.relay.tracker.unnamed_statement.record_backend_change();
         let is_holding_locks = self.spare.as_ref().is_some_and(|spare| spare.is_holding_locks());
         let spare = self.take_spare(target, state).await;
+        self.handle.check_termination()?;
         let can_pipeline = spare.is_some()
             && target.branch == departure.target.branch
             && !state.is_listening()
@@ -223,8 +232,12 @@ impl Session<'_> {
             backend.peer.send_messages(&requests.messages).await?;
             self.relay.restoration_batch_count = requests.batch_count;
         } else {
-            self.observe_client(backend.run_requests(&requests), || ()).await?.check_success()?;
-            self.repeat_unreported_requests(&mut backend).await?;
+            let restoration = async {
+                self.observe_client(backend.run_requests(&requests), || ()).await?.check_success()?;
+                self.repeat_unreported_requests(&mut backend).await
+            };
+            let result = restoration.await;
+            return self.handle.finish_restoration(backend, result).await;
         }
         Ok(backend)
     }

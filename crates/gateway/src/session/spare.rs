@@ -1,12 +1,14 @@
 //! The backend that a session opens in advance on its branch's replacement server, or on its endpoint's next branch.
 
-use std::pin::pin;
+use std::future::pending;
+use std::pin::{Pin, pin};
 use std::sync::Arc;
 use std::time::Duration;
 
 use branchline_rpc::calls::gateway::ServerAddress;
 use branchline_session_protocol::{BlockingReason, RelationLock, SessionState};
 use futures::FutureExt;
+use futures::future::{MaybeDone, maybe_done};
 use tokio::time::{Instant, sleep, timeout};
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
@@ -39,7 +41,9 @@ enum Purpose {
 pub struct SpareBackend {
     target: Target,
     purpose: Purpose,
-    task: AbortOnDropHandle<SqlResult<Backend>>,
+    /// False for a route change. The clients of another branch cannot end a session that has not arrived there.
+    pub is_swap: bool,
+    task: MaybeDone<AbortOnDropHandle<SqlResult<Backend>>>,
     /// Cancelling it makes the task leave the queue, and repeat no failed attempt.
     delays: CancellationToken,
 }
@@ -53,19 +57,36 @@ impl SpareBackend {
         self.target == *target && !self.is_holding_locks()
     }
 
+    /// Returns once the session counts as terminated. It can be cancelled.
+    pub async fn wait_for_termination(&mut self, handle: &SessionHandle) {
+        (&mut self.task).await;
+        if let Some(Ok(Ok(backend))) = Pin::new(&mut self.task).output_mut() {
+            backend.wait_for_exit().await;
+            handle.observe_backend(backend).await;
+        }
+        if handle.check_termination().is_ok() {
+            pending().await
+        }
+    }
+
     /// Returns `None` if the backend is for another target, could not be prepared, or has ended since.
-    async fn wait_for_backend(self, target: &Target) -> Option<Backend> {
-        let spare = (self.target == *target).then_some(self)?;
-        let backend = spare.task.await.ok()?.ok()?;
+    async fn wait_for_backend(mut self, target: &Target, handle: &SessionHandle) -> Option<Backend> {
+        (self.target == *target).then_some(&mut self.task)?.await;
+        let mut backend = Pin::new(&mut self.task).take_output()?.ok()?.ok()?;
         // An unused backend sends nothing but its last error.
-        let has_input = backend.peer.has_unaccepted_bytes() || backend.peer.is_socket_readable();
-        (!has_input).then_some(backend)
+        if !(backend.peer.has_unaccepted_bytes() || backend.peer.is_socket_readable()) {
+            return Some(backend);
+        }
+        if self.is_swap {
+            handle.observe_backend(&mut backend).await;
+        }
+        None
     }
 
     /// Like `wait_for_backend`, but it waits for no other session's preparation.
-    async fn into_backend(self, target: &Target) -> Option<Backend> {
+    async fn into_backend(self, target: &Target, handle: &SessionHandle) -> Option<Backend> {
         self.delays.cancel();
-        self.wait_for_backend(target).await
+        self.wait_for_backend(target, handle).await
     }
 }
 
@@ -102,10 +123,12 @@ impl Preparation {
             state.cache_profile = Arc::default();
         }
         if let Some(previous) = previous
-            && let Some(mut backend) = previous.wait_for_backend(&target).await
-            && backend.restore_state(&state).await.is_ok()
+            && let Some(mut backend) = previous.wait_for_backend(&target, &self.handle).await
         {
-            return Ok(backend);
+            let result = backend.restore_state(&state).await;
+            if let Ok(backend) = self.finish_restoration(backend, result).await {
+                return Ok(backend);
+            }
         }
         if !self.is_swap {
             return self.open_backend(&target, &state).await;
@@ -125,7 +148,12 @@ impl Preparation {
 
     async fn open_backend(&self, target: &Target, state: &SessionState) -> SqlResult<Backend> {
         let mut backend = Backend::open_spare(target.clone(), &self.login).await?;
-        backend.restore_warm_state(state).await.map(|()| backend)
+        let result = backend.restore_warm_state(state).await;
+        self.finish_restoration(backend, result).await
+    }
+
+    async fn finish_restoration(&self, backend: Backend, result: SqlResult<()>) -> SqlResult<Backend> {
+        if self.is_swap { self.handle.finish_restoration(backend, result).await } else { result.map(|()| backend) }
     }
 
     /// Returns once the backend is ready, or the standby has refused it for good.
@@ -141,6 +169,7 @@ impl Preparation {
                 continue;
             };
             match opened {
+                Err(error) if self.handle.check_termination().is_err() => return Err(error),
                 // An abandoned backend keeps its slot until it gets its lock.
                 Err(error)
                     if can_retry(&error) || (has_timed_out && error.has_code(sqlstate::TOO_MANY_CONNECTIONS)) =>
@@ -191,17 +220,20 @@ async fn open_lock_holder(
     previous: Option<SpareBackend>,
     target: Target,
     login: Arc<Login>,
+    handle: Arc<SessionHandle>,
     locks: Vec<RelationLock>,
     is_awaited: bool,
 ) -> SqlResult<Backend> {
     let mut backend = if let Some(previous) = previous
-        && let Some(backend) = previous.into_backend(&target).await
+        && let Some(backend) = previous.into_backend(&target, &handle).await
     {
         backend
     } else {
+        handle.check_termination()?;
         Backend::open(target, &login).await?
     };
-    backend.hold_locks(locks, is_awaited).await.map(|()| backend)
+    let result = backend.hold_locks(locks, is_awaited).await;
+    handle.finish_restoration(backend, result).await
 }
 
 impl Session<'_> {
@@ -242,7 +274,8 @@ impl Session<'_> {
             state.sequences = Default::default();
         }
         let task = tokio::spawn(preparation.prepare_backend(previous, target.clone(), state));
-        self.spare = Some(SpareBackend { target, purpose, task: AbortOnDropHandle::new(task), delays });
+        self.spare =
+            Some(SpareBackend { target, purpose, is_swap, task: maybe_done(AbortOnDropHandle::new(task)), delays });
     }
 
     /// Returns the spare backend if it is on `target`. It stays in the queue only while nothing waits for it.
@@ -253,7 +286,7 @@ impl Session<'_> {
         if state.is_listening() || self.relay.tracker.is_in_transaction() {
             delays.cancel();
         }
-        self.observe_client(spare.wait_for_backend(target), || delays.cancel()).await
+        self.observe_client(spare.wait_for_backend(target, self.handle), || delays.cancel()).await
     }
 
     /// Runs `step` of a move. Once the client has sent a request, it records the wait and calls `on_request`.
@@ -282,7 +315,7 @@ impl Session<'_> {
         let holder = self.spare.take_if(|spare| spare.is_holding_locks() && spare.target.server == previous);
         let was_held = holder.is_some_and(|holder| {
             let target = holder.target.clone();
-            holder.into_backend(&target).now_or_never().flatten().is_some()
+            holder.into_backend(&target, self.handle).now_or_never().flatten().is_some()
         });
         let reader_locks = || self.handle.progress.lock().reader_locks.clone();
         let locks = self.succession.continuous_locks.take().or_else(reader_locks);
@@ -302,12 +335,19 @@ impl Session<'_> {
         }
         let Some(locks) = self.handle.progress.lock().reader_locks.clone() else { return };
         let is_awaited = std::mem::take(&mut self.handle.activity.lock().is_lock_transfer_awaited);
-        let task =
-            tokio::spawn(open_lock_holder(self.spare.take(), target.clone(), self.login.clone(), locks, is_awaited));
+        let task = tokio::spawn(open_lock_holder(
+            self.spare.take(),
+            target.clone(),
+            self.login.clone(),
+            self.handle.clone(),
+            locks,
+            is_awaited,
+        ));
         self.spare = Some(SpareBackend {
             target: target.clone(),
             purpose: Purpose::LockTransfer,
-            task: AbortOnDropHandle::new(task),
+            is_swap: true,
+            task: maybe_done(AbortOnDropHandle::new(task)),
             delays: CancellationToken::new(),
         });
     }

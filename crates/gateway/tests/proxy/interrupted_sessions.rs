@@ -157,13 +157,13 @@ impl Experiment {
         let server = (report.is_drained() || fault == Fault::ForcedSwap).then_some(replacement);
         if let Some(server) = server.clone() {
             if fault != Fault::LostReplies {
-                setup.send_call(AttachListeners { branch: MAIN, server: server.clone() }).await;
+                setup.send_call(AttachListeners { branch: MAIN, server: server.clone(), terminated: None }).await;
             }
             assign_server(&setup.metadata, MAIN, server.clone()).await;
             self.server = server;
             self.move_count += 1;
         }
-        setup.send_call(ResumeConnections { branch: MAIN, server }).await;
+        setup.send_call(ResumeConnections { branch: MAIN, server, terminated: None }).await;
     }
 
     /// `expected` has each batch's responses on the stock server, and the IDs that are saved after it.

@@ -163,9 +163,9 @@ async fn try_swap(setup: &Setup, server: ServerAddress) -> bool {
     let report = setup.send_call(build_hold(HoldLimits::default(), HOLD_TIMEOUT)).await;
     let server = (report.is_drained() && report.unmovable.is_empty()).then_some(server);
     if let Some(server) = server.clone() {
-        setup.send_call(AttachListeners { branch: MAIN, server }).await;
+        setup.send_call(AttachListeners { branch: MAIN, server, terminated: None }).await;
     }
-    setup.send_call(ResumeConnections { branch: MAIN, server: server.clone() }).await;
+    setup.send_call(ResumeConnections { branch: MAIN, server: server.clone(), terminated: None }).await;
     server.is_some()
 }
 

@@ -11,7 +11,7 @@ async fn swap_backends(setup: &Setup) -> Vec<String> {
     let server = ServerAddress { compute: ComputeId(rand::random()), ..setup.get_address(0) };
     setup.send_call(PrepareSwap { branch: MAIN, replacement: server.clone(), expires_after: TIMEOUT }).await;
     let report = setup.send_call(build_hold(HoldLimits::default(), TIMEOUT)).await;
-    setup.send_call(ResumeConnections { branch: MAIN, server: Some(server) }).await;
+    setup.send_call(ResumeConnections { branch: MAIN, server: Some(server), terminated: None }).await;
     report.unmovable.into_iter().map(|connection| connection.reason).collect()
 }
 
@@ -111,7 +111,8 @@ async fn request_behind_a_failed_restoration_does_not_run() {
     setup.send_call(PrepareSwap { branch: MAIN, replacement: setup.get_address(1), expires_after: TIMEOUT }).await;
     connection.run_sql("create role restricted; set role restricted").await;
     setup.send_call(build_hold(HoldLimits::default(), TIMEOUT)).await;
-    let resume = setup.send_call(ResumeConnections { branch: MAIN, server: Some(setup.get_address(1)) });
+    let resume =
+        setup.send_call(ResumeConnections { branch: MAIN, server: Some(setup.get_address(1)), terminated: None });
     let (result, ()) = tokio::join!(biased; connection.client.batch_execute("insert into items values (1)"), resume);
     assert_error(&result.unwrap_err(), &SqlState::ADMIN_SHUTDOWN, "\"restricted\" does not exist");
     assert_eq!(setup.servers[1].run_sql("select count(*) from items").unwrap(), "0");

@@ -49,8 +49,8 @@ async fn connections_switch_to_their_prepared_backends_and_miss_no_notification(
 
     let switch = async {
         setup.servers[1].run_sql("select pg_promote()").unwrap();
-        setup.send_call(AttachListeners { branch: MAIN, server: setup.get_address(1) }).await;
-        setup.send_call(ResumeConnections { branch: MAIN, server: Some(setup.get_address(1)) }).await;
+        setup.send_call(AttachListeners { branch: MAIN, server: setup.get_address(1), terminated: None }).await;
+        setup.send_call(ResumeConnections { branch: MAIN, server: Some(setup.get_address(1)), terminated: None }).await;
     };
     let (inserted, ()) = tokio::join!(biased; writer.client.execute(&insert, &[&1]), switch);
     assert_eq!(inserted.unwrap(), 1);
@@ -80,7 +80,7 @@ async fn long_transaction_is_named_and_does_not_stall_the_others() {
     let report = setup.send_call(build_hold(HoldLimits::default(), Duration::from_millis(10))).await;
     assert!(report.blockers.iter().any(|blocker| blocker.reason.contains("has been open")), "{report:?}");
     assert_eq!(setup.find_server(&long).await, 0);
-    setup.send_call(ResumeConnections { branch: MAIN, server: Some(setup.get_address(1)) }).await;
+    setup.send_call(ResumeConnections { branch: MAIN, server: Some(setup.get_address(1)), terminated: None }).await;
     long.assert_ended("rolled back").await;
     assert_eq!(setup.find_server(&short).await, 1);
 }
@@ -99,7 +99,7 @@ async fn connection_with_usually_long_transactions_is_held_first() {
     }
     let switch = async {
         assert_eq!(setup.find_server(&setup.connect().await).await, 0);
-        setup.send_call(ResumeConnections { branch: MAIN, server: Some(setup.get_address(1)) }).await;
+        setup.send_call(ResumeConnections { branch: MAIN, server: Some(setup.get_address(1)), terminated: None }).await;
     };
     let (port, ()) = tokio::join!(biased; long.query_text(long_query), switch);
     assert_eq!(port, setup.servers[1].get_port().to_string());
@@ -126,7 +126,7 @@ async fn state_that_a_standby_refuses_is_restored_after_the_promotion() {
     setup.send_call(build_preparation(&setup)).await;
     assert!(setup.send_call(build_hold(HoldLimits::default(), TIMEOUT)).await.unmovable.is_empty());
     setup.servers[1].run_sql("select pg_promote()").unwrap();
-    setup.send_call(ResumeConnections { branch: MAIN, server: Some(setup.get_address(1)) }).await;
+    setup.send_call(ResumeConnections { branch: MAIN, server: Some(setup.get_address(1)), terminated: None }).await;
     assert_eq!(connection.query_text("show transaction_isolation").await, "serializable");
     assert_eq!(connection.query_text("execute answer").await, "42");
 }
@@ -152,7 +152,7 @@ async fn statement_that_was_prepared_without_sync_does_not_block() {
         assert_eq!(receive_message(&mut client.0).await.unwrap().0, expected_tag);
     }
     assert!(setup.send_call(build_hold(HoldLimits::default(), TIMEOUT)).await.is_drained());
-    setup.send_call(ResumeConnections { branch: MAIN, server: Some(setup.get_address(1)) }).await;
+    setup.send_call(ResumeConnections { branch: MAIN, server: Some(setup.get_address(1)), terminated: None }).await;
     assert_eq!(client.exchange_batch(&[(b'B', b"\0port\0\0\0\0\0\0\0"), (b'E', &[0; 5])]).await, "2DCZ");
     setup.wait_for_sql(1, "count(*) = 1 from pg_stat_activity where query = 'show port'").await;
 }
@@ -172,7 +172,7 @@ async fn drain_waits_for_short_lived_state_and_admits_its_release() {
         connection.run_sql(release).await;
         let report = setup.send_call(build_hold(HoldLimits::default(), TIMEOUT)).await;
         assert!(report.is_drained() && report.unmovable.is_empty(), "{report:?}");
-        setup.send_call(ResumeConnections { branch: MAIN, server: Some(setup.get_address(1)) }).await;
+        setup.send_call(ResumeConnections { branch: MAIN, server: Some(setup.get_address(1)), terminated: None }).await;
         assert_eq!(setup.find_server(&connection).await, 1);
     }
 }
@@ -198,7 +198,7 @@ async fn forced_drain_rolls_back_with_a_serialization_failure_and_keeps_the_conn
         let report =
             setup.send_call(build_hold(HoldLimits { must_roll_back: true, ..Default::default() }, TIMEOUT)).await;
         assert!(report.is_drained() && report.unmovable.is_empty(), "{report:?}");
-        setup.send_call(ResumeConnections { branch: MAIN, server: Some(setup.get_address(1)) }).await;
+        setup.send_call(ResumeConnections { branch: MAIN, server: Some(setup.get_address(1)), terminated: None }).await;
     };
     let (result, ()) = tokio::join!(running.client.batch_execute("select pg_sleep(600)"), force_swap);
     assert_error(&result.unwrap_err(), &SqlState::T_R_SERIALIZATION_FAILURE, "forced swap");
@@ -241,7 +241,7 @@ async fn long_reads_with_a_fixed_snapshot_finish_on_the_old_server() {
         assert_eq!((report.reader_pids.len(), report.blocker_count), (2, 1));
         committed.run_sql("commit").await;
         assert!(setup.send_call(build_hold(HoldLimits::default(), TIMEOUT)).await.is_drained());
-        setup.send_call(ResumeConnections { branch: MAIN, server: Some(setup.get_address(1)) }).await;
+        setup.send_call(ResumeConnections { branch: MAIN, server: Some(setup.get_address(1)), terminated: None }).await;
         // This outlasts the timeout for the other requests on a replaced server.
         locker.run_sql("select pg_sleep(1.5); commit").await;
     };
@@ -264,7 +264,8 @@ async fn read_committed_report_moves_with_its_table_locks() {
         unlocked.query_text("begin read only; prepare start_time as select now(); execute start_time").await;
     let report = setup.send_call(build_hold(HoldLimits::default(), Duration::from_secs(2))).await;
     assert!(report.is_drained() && report.lock_transfer_count == 1, "{report:?}");
-    let resume = setup.send_call(ResumeConnections { branch: MAIN, server: Some(setup.get_address(1)) });
+    let resume =
+        setup.send_call(ResumeConnections { branch: MAIN, server: Some(setup.get_address(1)), terminated: None });
     assert_eq!(tokio::join!(biased; setup.find_server(&unlocked), resume).0, 1);
     assert_eq!(unlocked.query_text("execute start_time").await, start_time);
     assert_ne!(unlocked.query_text("commit; execute start_time").await, start_time);
@@ -279,13 +280,13 @@ async fn connections_return_to_a_primary_that_restarts_after_a_failed_promotion(
     let setup = Setup::start().await;
     let connection = setup.connect().await;
     setup.send_call(build_preparation(&setup)).await;
-    setup.send_call(ResumeConnections { branch: MAIN, server: Some(setup.get_address(1)) }).await;
+    setup.send_call(ResumeConnections { branch: MAIN, server: Some(setup.get_address(1)), terminated: None }).await;
     assert_eq!(setup.find_server(&connection).await, 1);
     assign_server(&setup.metadata, MAIN, ServerAddress { pid: 1, ..setup.get_address(0) }).await;
     let wait_for_return = async { while setup.find_server(&connection).await != 0 {} };
     tokio::time::timeout(TIMEOUT, wait_for_return).await.unwrap();
     // This call arrives late.
-    setup.send_call(ResumeConnections { branch: MAIN, server: Some(setup.get_address(1)) }).await;
+    setup.send_call(ResumeConnections { branch: MAIN, server: Some(setup.get_address(1)), terminated: None }).await;
     assert_eq!(setup.find_server(&connection).await, 0);
 }
 
@@ -323,7 +324,7 @@ async fn transaction_continues_on_the_new_server_only_if_it_has_had_no_effect() 
     }
     let swap_servers = async {
         assert!(setup.send_call(build_hold(HoldLimits::default(), TIMEOUT)).await.is_drained());
-        setup.send_call(ResumeConnections { branch: MAIN, server: Some(setup.get_address(1)) }).await;
+        setup.send_call(ResumeConnections { branch: MAIN, server: Some(setup.get_address(1)), terminated: None }).await;
     };
     assert_eq!(
         tokio::join!(connection.query_text("insert into items values (1) returning now()"), swap_servers).0,

@@ -34,7 +34,7 @@ async fn prepare_spare_backend(setup: &Setup) -> String {
 async fn promote_standby(setup: &Setup) {
     setup.send_call(build_hold(HoldLimits::default(), TIMEOUT)).await;
     setup.servers[1].run_sql("select pg_promote()").unwrap();
-    setup.send_call(ResumeConnections { branch: MAIN, server: Some(setup.get_address(1)) }).await;
+    setup.send_call(ResumeConnections { branch: MAIN, server: Some(setup.get_address(1)), terminated: None }).await;
 }
 
 async fn switch_servers(setup: &Setup, connection: &Connection, spare_pid: &str) {

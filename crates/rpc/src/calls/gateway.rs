@@ -169,11 +169,20 @@ pub struct HoldConnections {
 }
 define_call!(HoldConnections => SwapReport);
 
+/// The backends that `pg_terminate_backend` has signalled on a swap's old server. Their connections end instead of moving.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct TerminatedBackends {
+    pub compute: ComputeId,
+    pub pids: Vec<i32>,
+}
+
 /// Moves the connections that have `LISTEN` registrations while the hold continues, so they miss no notification.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct AttachListeners {
     pub branch: BranchId,
     pub server: ServerAddress,
+    #[serde(default)]
+    pub terminated: Option<TerminatedBackends>,
 }
 // The response has the listeners that did not move in time, and therefore end.
 define_call!(AttachListeners => Vec<ConnectionReport>);
@@ -184,6 +193,8 @@ define_call!(AttachListeners => Vec<ConnectionReport>);
 pub struct ResumeConnections {
     pub branch: BranchId,
     pub server: Option<ServerAddress>,
+    #[serde(default)]
+    pub terminated: Option<TerminatedBackends>,
 }
 define_call!(ResumeConnections => ());
 
