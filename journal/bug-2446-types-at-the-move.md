@@ -18,11 +18,7 @@ its branch. Before a move to another branch, the gateway asks the old backend fo
 
 We again rejected proving identity from the OID counter at each fork (bug-1883-type-after-two-moves.md).
 
-**Limit.** If the old backend cannot answer, and the session has committed nothing since a field changed, a type with the same OID
-and the previous definition is accepted. It cannot be told from a restore to before the change, and converts as the session last saw.
-`prepared_parameter_converts_as_on_new_connection_after_lost_backend_and_move` asserts it. A new connection to that branch rounds in the same way.
-The only rule that we found refuses every row type after a lost backend. That fails unchanged statements after a restore away from a dead server, which
-`prepared_parameter_of_hung_backend_is_not_rounded_after_move` forbids, so we did not write it.
+The first of these rules still accepted a type with the same OID and the previous definition. bug-parameter-after-lost-server.md replaces it.
 
 **Cost.** A connection with user-defined types in its statements needs one more round trip to move to another branch, or 2 s
 if the old server is hung. Not timed. A restore across a change of a field's name, type or modifier now makes a statement with that parameter

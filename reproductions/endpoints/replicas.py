@@ -395,9 +395,7 @@ def check_request_that_crashes_replicas_does_not_reach_the_primary(context):
         agents = cluster.list_processes(*cluster.list_nodes("compute-agent"))
         rows = try_query(uri, "SELECT pid FROM pg_stat_activity WHERE wait_event = 'PgSleep'")
         backends = [process for process in agents if isinstance(rows, list) and (process.pid,) in rows]
-        # A backend's socket closes before its postmaster gets SIGCHLD. A login in between would be lost in the same crash.
-        with pause_processes([backend.parent() for backend in backends]):
-            kill_processes(backends)
+        kill_processes(backends)
         crash_count += len(backends)
     assert_true(isinstance(request.result(), QueryFailure), f"result={request.result()}")
     assert_equal("crashes and SQLSTATE", (crash_count, request.result().sqlstate), (2, "57P01"))

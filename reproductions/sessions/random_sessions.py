@@ -20,7 +20,14 @@ from reproductions.harness import (
     start_thread,
     wait_until,
 )
-from reproductions.sessions.scripts import RUNNING_QUERY, SCHEMA, generate_scripts
+from reproductions.sessions.scripts import (
+    DEFAULT_BLOCKS,
+    MIGRATION,
+    MIGRATION_BLOCKS,
+    RUNNING_QUERY,
+    SCHEMA,
+    generate_scripts,
+)
 from reproductions.support.databases import FAST_STORAGE_FLAGS
 from reproductions.support.network import AGENT_NAME, HostProxy, start_proxied_agent
 from reproductions.support.sessions import Database
@@ -140,19 +147,21 @@ class Server:
         return dict(run_query(self.admin_uri, "SELECT owner, array_agg(id ORDER BY id) FROM ledger GROUP BY owner"))
 
 
-def start_servers(context):
-    database = Database(context, cluster_flags=FAST_STORAGE_FLAGS, database_flags=("--set=max_connections=300",))
+def start_servers(context, settings=None):
+    database = Database(
+        context, cluster_flags=FAST_STORAGE_FLAGS, database_flags=("--set=max_connections=300",), settings=settings
+    )
     stock_uri, file_path = start_stock_server(context), database.cluster.directory / "continue"
     server = Server(database.writes_uri, database.writes_uri, database.reads_uri, file_path)
     return database, server, Server(stock_uri, stock_uri, stock_uri, file_path)
 
 
-def iterate_groups(prefix, is_included=lambda _session: True):
+def iterate_groups(prefix, is_included=lambda _session: True, endpoint_blocks=DEFAULT_BLOCKS):
     """Yield lists of sessions. Together they cover each boundary of each script."""
     for seed in SEEDS:
         sessions = [
             Session(f"{prefix}-{seed}-{index}-{step_count}-{is_running:d}", script, step_count, is_running)
-            for index, script in enumerate(generate_scripts(random.Random(seed)))
+            for index, script in enumerate(generate_scripts(random.Random(seed), endpoint_blocks))
             for step_count, step in enumerate(script.steps[:-1], 1)
             for is_running in {False, step.allows_running_query}
         ]
@@ -202,6 +211,38 @@ def check_random_sessions_equal_stock_across_swap(context):
         stock_ledger = run_sessions(stock_server, stock_sessions, lambda: None)
         ledger = run_sessions(server, sessions, lambda: database.swap_server("--timeout", "60s"))
         assert_same_results(sessions, stock_sessions, ledger, stock_ledger)
+        session_count += len(sessions)
+    return f"{session_count=}"
+
+
+@define_case(timeout_seconds=300 * len(SEEDS))
+def check_random_sessions_equal_stock_across_migration_and_swap(context):
+    """Trigger: at each boundary, a table is replaced and a role renamed while a swap waits. Control: no swap.
+
+    The gateway spreads the sessions over four threads.
+    """
+    settings = {"gateway.forwarding_threads": 4, "gateway.max_thread_utilization_percent": 0}
+    database, server, stock_server = start_servers(context, settings)
+
+    def run_sessions(target, sessions, index, should_swap):
+        blockers = [session for session in sessions if session.last_step.may_block]
+        with target.open_sessions(sessions):
+            with contextlib.closing(WireClient(target.admin_uri)) as writer:
+                writer.require_query("BEGIN", "SELECT pg_current_xact_id()")
+                swap = start_thread(lambda: should_swap and database.require_swap("--timeout", "90s"))
+                wait_until(swap.done, 4)
+                run_concurrently(Session.run_to_end, blockers)
+                writer.require_query(MIGRATION.format(index=index), "COMMIT")
+            swap.result()
+            target.commit_change()
+            run_concurrently(Session.run_to_end, [session for session in sessions if session not in blockers])
+        return target.read_ledger()
+
+    session_count = 0
+    for index, sessions in enumerate(iterate_groups("migration", endpoint_blocks=MIGRATION_BLOCKS)):
+        stock_sessions = [session.copy_session() for session in sessions]
+        stock_ledger = run_sessions(stock_server, stock_sessions, index, False)
+        assert_same_results(sessions, stock_sessions, run_sessions(server, sessions, index, True), stock_ledger)
         session_count += len(sessions)
     return f"{session_count=}"
 

@@ -18,6 +18,7 @@ from reproductions.support.wire import (
 SCHEMA = """
     CREATE ROLE dispatch LOGIN SUPERUSER PASSWORD 'dispatch';
     CREATE ROLE tenant;
+    CREATE ROLE auditor;
     CREATE SCHEMA other;
     CREATE TABLE epoch AS SELECT 0 AS value;
     CREATE TABLE other.epoch AS SELECT -1 AS value;
@@ -27,6 +28,10 @@ SCHEMA = """
         BEGIN RAISE USING ERRCODE = 'BL001'; END $$;
     CREATE FUNCTION wait_for_file(path text) RETURNS int STABLE SECURITY DEFINER LANGUAGE plpgsql AS $$
         BEGIN WHILE pg_stat_file(path, true) IS NULL LOOP PERFORM pg_sleep(0.1); END LOOP; RETURN 1; END $$;
+    CREATE PROCEDURE insert_rows(first_id int, second_id int) LANGUAGE plpgsql AS $$ BEGIN
+        INSERT INTO public.ledger VALUES (first_id); COMMIT; INSERT INTO public.ledger VALUES (second_id); END $$;
+    CREATE TABLE prices AS SELECT 'old' AS version;
+    GRANT SELECT ON prices TO PUBLIC;
     GRANT USAGE ON SCHEMA other TO PUBLIC;
     GRANT ALL ON epoch, other.epoch, ledger, ids TO PUBLIC"""
 OBSERVATION = """
@@ -37,6 +42,13 @@ OBSERVATION = """
 READS = [OBSERVATION, "TABLE epoch", "SELECT '2027-01-01'::timestamptz < '2027-01-01 00:00+00', (TABLE epoch)"]
 SETTINGS = ["ROLE tenant", "TimeZone = 'Asia/Tokyo'", "search_path = other, public", "app.tenant = 'north'"]
 ROWS_QUERY = "SELECT number, (TABLE epoch) FROM generate_series(1, 3) number"
+# Other connections replace a table and rename the role that sessions have set.
+MIGRATION = """
+    ALTER TABLE prices RENAME TO prices_{index};
+    CREATE TABLE prices AS SELECT 'new {index}' AS version;
+    GRANT SELECT ON prices TO PUBLIC;
+    ALTER ROLE auditor RENAME TO auditor_{index};
+    CREATE ROLE auditor"""
 RUNNING_QUERY = "SELECT public.wait_for_file('{}'), (TABLE epoch)"
 
 
@@ -213,6 +225,23 @@ class Script:
         self.add_query("SELECT set_config('app.id', nextval('public.ids')::text, false) > ''")
         self.add_query("SELECT currval('public.ids')::text = current_setting('app.id'), lastval() > 0")
 
+    def add_procedure(self):
+        self.add_statement(f"CALL public.insert_rows({next(self.numbers)}, {next(self.numbers)})")
+
+    def add_flushed_statement(self):
+        """As asyncpg does, it sends no Sync between the description and the execution."""
+        name = self.generator.choice(["", f"statement_{next(self.numbers)}"])
+        self.add_step(encode_parse(self.generator.choice(READS), name) + encode_describe(name), b"T")
+        self.add_execution(name)
+
+    def add_migrated_statement(self):
+        name = f"statement_{next(self.numbers)}"
+        self.add_query("SET ROLE auditor")
+        self.add_step(encode_parse("SELECT version, current_user FROM public.prices", name) + SYNC, b"Z")
+        for _ in range(2):
+            self.add_step(encode_bind(name) + encode_execute() + SYNC, b"Z")
+        self.add_query("RESET ROLE")
+
     def add_listener(self):
         self.is_listening = True
         self.add_query("LISTEN jobs")
@@ -238,12 +267,16 @@ WRITING_BLOCKS = [
     Script.add_sequence,
     Script.add_listener,
 ]
+# The blocks for each value of is_read_only.
+DEFAULT_BLOCKS = {True: COMMON_BLOCKS, False: COMMON_BLOCKS + WRITING_BLOCKS}
+MIGRATION_READS = [Script.add_flushed_statement, Script.add_migrated_statement, Script.add_reader]
+MIGRATION_BLOCKS = {True: MIGRATION_READS, False: [*MIGRATION_READS, Script.add_procedure, Script.add_writer]}
 
 
-def generate_scripts(generator, block_count=3):
-    """Together they have every kind of block, on each endpoint that allows it."""
+def generate_scripts(generator, endpoint_blocks, block_count=3):
+    """Together they have every block of endpoint_blocks."""
     scripts = []
-    for is_read_only, blocks in ((True, COMMON_BLOCKS), (False, COMMON_BLOCKS + WRITING_BLOCKS)):
+    for is_read_only, blocks in endpoint_blocks.items():
         blocks = generator.sample(blocks, len(blocks))
         for start in range(0, len(blocks), block_count):
             scripts.append(Script(generator, is_read_only, blocks[start : start + block_count]))

@@ -6,6 +6,8 @@ import random
 import signal
 import time
 
+import psutil
+
 from reproductions.harness import (
     assert_equal,
     assert_true,
@@ -17,7 +19,7 @@ from reproductions.harness import (
     try_statement,
 )
 from reproductions.support.databases import FAST_STORAGE_FLAGS
-from reproductions.support.nodes import wait_for_connection_moves
+from reproductions.support.nodes import pause_processes, wait_for_connection_moves
 from reproductions.support.sessions import CREATE_DATED_ORDER, Database, prepare_statement, swap_unless_refused
 from reproductions.support.shop import CREATE_ORDERS, Shop
 from reproductions.support.wire import (
@@ -671,23 +673,28 @@ def check_prepared_row_parameter_survives_restore_of_dropped_column(context):
     assert_equal("the result after the move", convert_value(client, '{"(1,2)"}'), ['{"(1,2)"}'])
 
 
-@define_case(timeout_seconds=120)
-def check_prepared_parameter_converts_as_on_new_connection_after_lost_backend_and_move(context):
-    """Trigger: a field's scale grows while a session is idle, its backend hangs, and `reads` moves to an earlier fork.
-
-    Control: the backend answers.
-    """
+def convert_after_move_to_earlier_fork(context, list_paused_processes):
+    """A field's scale grows while a session is idle, some processes hang, and `reads` moves to an earlier fork."""
     database = Database(context, "CREATE TYPE price AS (rate numeric(12, 2))", cluster_flags=FAST_STORAGE_FLAGS)
     cluster = database.cluster
     cluster.require_command("branch", "create", "shop/other")
     client = open_wire_client(context, database.reads_uri, timeout_seconds=60)
     client.require_query("PREPARE convert_value(price) AS SELECT $1::text")
-    backend_pid = int(list_rows(client.run_query("SELECT pg_backend_pid()"))[0])
+    backend = psutil.Process(int(list_rows(client.run_query("SELECT pg_backend_pid()"))[0]))
     run_query(database.writes_uri, "ALTER TYPE price ALTER ATTRIBUTE rate TYPE numeric(12, 4)")
-    if context.should_inject_fault:
-        os.kill(backend_pid, signal.SIGSTOP)
-    cluster.require_command("endpoint", "set", "shop", "reads", "--branch", "other")
-    results = convert_value(client, "(1.2345)")
-    new_results = run_query(database.reads_uri, "SELECT '(1.2345)'::price::text")
-    assert_equal("result on a new connection", new_results, [("(1.23)",)])
-    assert_equal("result of the prepared statement", results, ["(1.23)" if context.should_inject_fault else "E:42704"])
+    with pause_processes(list_paused_processes(backend) if context.should_inject_fault else []):
+        cluster.require_command("endpoint", "set", "shop", "reads", "--branch", "other")
+        return convert_value(client, "(1.2345)")
+
+
+@define_case(timeout_seconds=120)
+def check_prepared_parameter_is_not_rounded_after_lost_backend_and_move(context):
+    """Trigger: the session's backend hangs. Control: it answers."""
+    assert_equal("results", convert_after_move_to_earlier_fork(context, lambda backend: [backend]), ["E:42704"])
+
+
+@define_case(timeout_seconds=120)
+def check_prepared_parameter_is_not_rounded_after_lost_server_and_move(context):
+    """Trigger: the session's backend and its postmaster hang. Control: they answer."""
+    results = convert_after_move_to_earlier_fork(context, lambda backend: [backend, backend.parent()])
+    assert_true(results in (["E:42704"], ["FATAL:57P01", "closed"]), f"the statement was not refused: {results=}")

@@ -83,7 +83,7 @@ impl Gateway {
         }
     }
 
-    fn get_server_timeout(&self) -> Duration {
+    pub(crate) fn get_server_timeout(&self) -> Duration {
         Duration::from_secs(self.config.server_timeout_seconds.into())
     }
 }

@@ -19,7 +19,7 @@ use branchline_types::{BranchId, DatabaseId, Error, NodeName, Result, ResultExt,
 use futures::stream::{self, FuturesUnordered};
 use futures::{Stream, StreamExt};
 use rand::seq::SliceRandom;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use crate::balancing::RunningReplica;
 use crate::directory::{LOOKUP_TIMEOUT, Route, Target};
@@ -28,6 +28,8 @@ use crate::upstream::{BranchServers, EndpointState};
 
 const ENSURE_COMPUTE_TIMEOUT: Duration = Duration::from_secs(30);
 const HOST_PROBE_TIMEOUT: Duration = Duration::from_millis(500);
+/// Also the timeout of each probe.
+const ISOLATION_PROBE_INTERVAL: Duration = Duration::from_secs(2);
 const BACKUP_TIMEOUT: Duration = Duration::from_secs(30);
 
 pub struct Cluster {
@@ -45,6 +47,7 @@ pub struct Cluster {
     replica_sets: TableCache<ReplicaSetRecord>,
     nodes: TableCache<NodeRecord>,
     was_registered: AtomicBool,
+    is_isolated: AtomicBool,
     backup_progress: BackupProgress,
 }
 
@@ -72,6 +75,7 @@ impl Cluster {
             replica_sets: metadata.watch_table().await?,
             nodes: metadata.watch_table().await?,
             was_registered: AtomicBool::new(false),
+            is_isolated: AtomicBool::new(false),
             backup_progress: BackupProgress::start(metadata).await?,
         })
     }
@@ -217,6 +221,36 @@ impl Cluster {
 
     pub async fn wait_for_drain_state(&self, is_draining: bool) {
         self.nodes.wait_until(|_| (self.is_draining() == is_draining).then_some(())).await;
+    }
+
+    /// Tells whether neither etcd nor any compute agent answers, so that this gateway has neither routes nor verifiers.
+    pub fn is_isolated(&self) -> bool {
+        self.is_isolated.load(SeqCst)
+    }
+
+    /// Keeps `is_isolated` current, and never returns. One failed probe can result from a pause of this process.
+    pub async fn probe_isolation(&self) {
+        let mut has_failed = false;
+        loop {
+            let has_answer = self.probe_cluster().await;
+            let had_failed = std::mem::replace(&mut has_failed, !has_answer);
+            self.is_isolated.store(had_failed && has_failed, SeqCst);
+            if has_answer || had_failed {
+                sleep(ISOLATION_PROBE_INTERVAL).await;
+            }
+        }
+    }
+
+    async fn probe_cluster(&self) -> bool {
+        let read = timeout(ISOLATION_PROBE_INTERVAL, self.metadata.get_record::<NodeRecord>(&self.own_name)).await;
+        if let Ok(Ok(_)) = read {
+            return true;
+        }
+        let mut agents = self.nodes.list_records(&());
+        agents.retain(|node| node.role == NodeRole::ComputeAgent);
+        let probes =
+            agents.iter().map(|node| self.rpc.send_call(&node.control_address, &ProbeNode, ISOLATION_PROBE_INTERVAL));
+        probes.collect::<FuturesUnordered<_>>().any(async |answer| answer.is_ok()).await
     }
 
     /// Returns once one gateway has answered true, or all have answered.

@@ -19,7 +19,7 @@ use tokio::time::{Instant, sleep_until};
 
 use crate::Gateway;
 use crate::client_impact::SharedImpact;
-use crate::directory::{Route, Target};
+use crate::directory::{LOOKUP_TIMEOUT, Route, Target};
 use crate::hold::{Hold, MAX_LISTED_BLOCKERS};
 use crate::local::forward_call;
 use crate::preparation_queue::PreparationQueue;
@@ -120,7 +120,7 @@ impl Gateway {
 
     async fn sync_route(self: Arc<Self>, call: SyncRoute) -> Result<()> {
         let key = (call.database, call.endpoint);
-        self.directory.wait_for_route_version(&key, call.min_version).await?;
+        self.directory.wait_for_route_version(&key, call.min_version, LOOKUP_TIMEOUT).await?;
         self.registry.signal_sessions(call.database);
         let route = Route::Endpoint(key);
         let is_pending = |handle: &SessionHandle, progress: &Progress| {

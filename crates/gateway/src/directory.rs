@@ -337,12 +337,17 @@ impl Directory {
         }
     }
 
-    pub async fn wait_for_route_version(&self, key: &(DatabaseId, String), min_version: u64) -> Result<()> {
+    pub async fn wait_for_route_version(
+        &self,
+        key: &(DatabaseId, String),
+        min_version: u64,
+        duration: Duration,
+    ) -> Result<()> {
         let version = self
             .wait_until(|| self.upstream.find_endpoint(key).is_some_and(|endpoint| endpoint.version >= min_version));
         let build_error =
             |_| Error::unavailable(format!("version {min_version} of endpoint {:?} is not cached", key.1));
-        timeout(LOOKUP_TIMEOUT, version).await.map_err(build_error)
+        timeout(duration, version).await.map_err(build_error)
     }
 
     /// Returns when the route's target is not `target`, or the route is gone.

@@ -176,5 +176,6 @@ pub async fn run_service(context: NodeContext, listeners: Listeners, config: Con
         result = gateway.accept_clients(listeners.data, None) => result,
         () = gateway.follow_drain_state() => Ok(()),
         () = follow_changes => Ok(()),
+        () = cluster.probe_isolation() => Ok(()),
     }
 }

@@ -147,6 +147,7 @@ impl Gateway {
         let role = get_parameter(&parameters, "user").filter(|role| !role.is_empty());
         let role = role.ok_or_else(|| Error::invalid_input("the startup packet names no user"))?;
         let route = self.upstream.resolve_name(&route_name).await?;
+        let pending_login = self.login_queue.admit_login(&route)?;
         if let Some(cluster) = self.upstream.find_cluster() {
             let check = self.check_access(cluster, &route, &parameters, client_address.ip(), is_encrypted);
             run_while_connected(&mut relay.client, check).await?;
@@ -182,7 +183,7 @@ impl Gateway {
                 run_while_connected(&mut relay.client, open_backend).await?
             }
         };
-        drop(wait);
+        drop((wait, pending_login));
         let application_name = get_parameter(&login.parameters, "application_name").unwrap_or_default();
         let handle = Arc::new(SessionHandle {
             activity: self.registry.create_activity((route.get_database(), &role, &application_name)),

@@ -10,6 +10,7 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
+use branchline_types::DatabaseId;
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::time::timeout;
@@ -81,16 +82,44 @@ pub struct LoginQueue {
     routes: KeyedQueues<Route>,
     hosts: KeyedQueues<String>,
     max_route_length: usize,
+    /// The clients that have no backend yet, whatever they wait for.
+    route_logins: KeyedQueues<Route>,
+    database_logins: KeyedQueues<DatabaseId>,
+    max_database_login_count: usize,
+}
+
+/// Counts one client until it is dropped.
+pub struct PendingLogin<'a> {
+    _entries: (QueueEntry<'a, Route>, QueueEntry<'a, DatabaseId>),
+}
+
+fn check_length<K: Eq + Hash>(entry: &QueueEntry<'_, K>, max_length: usize, scope: &str) -> SqlResult<()> {
+    if entry.index >= max_length {
+        let message = format!("{} logins to this {scope} are already waiting in the gateway", entry.index);
+        return Err(SqlError::create_fatal(sqlstate::TOO_MANY_CONNECTIONS, message));
+    }
+    Ok(())
 }
 
 impl LoginQueue {
-    /// The waiting logins of one route can use half of the gateway's `max_connections`.
+    /// The waiting logins of one route can use half of the gateway's `max_connections`, and those of one database three quarters.
     pub fn new(max_connections: usize) -> Self {
         Self {
             routes: KeyedQueues::new(MAX_ROUTE_STEPS),
             hosts: KeyedQueues::new(MAX_HOST_STEPS),
             max_route_length: MAX_ROUTE_STEPS + max_connections / 2,
+            route_logins: KeyedQueues::new(0),
+            database_logins: KeyedQueues::new(0),
+            max_database_login_count: MAX_ROUTE_STEPS + max_connections * 3 / 4,
         }
+    }
+
+    pub fn admit_login(&self, route: &Route) -> SqlResult<PendingLogin<'_>> {
+        let route_entry = self.route_logins.enter_queue(route.clone());
+        check_length(&route_entry, self.max_route_length, "route")?;
+        let database_entry = self.database_logins.enter_queue(route.get_database());
+        check_length(&database_entry, self.max_database_login_count, "database")?;
+        Ok(PendingLogin { _entries: (route_entry, database_entry) })
     }
 
     pub fn has_waiting_logins(&self, route: &Route) -> bool {
@@ -108,10 +137,7 @@ impl LoginQueue {
         let mut step = pin!(step);
         {
             let route_entry = self.routes.enter_queue(route.clone());
-            if route_entry.index >= self.max_route_length {
-                let message = format!("{} logins to this route are already waiting in the gateway", route_entry.index);
-                return Err(SqlError::create_fatal(sqlstate::TOO_MANY_CONNECTIONS, message));
-            }
+            check_length(&route_entry, self.max_route_length, "route")?;
             let _route_permit = route_entry.acquire_permit(kind).await;
             let host = server_address.rsplit_once(':').map_or(server_address, |(host, _)| host);
             let host_entry = self.hosts.enter_queue(host.to_owned());
@@ -128,7 +154,7 @@ impl LoginQueue {
 mod tests {
     use std::cell::RefCell;
 
-    use branchline_types::{BranchId, DatabaseId};
+    use branchline_types::BranchId;
     use futures::future::join_all;
     use rand::rngs::StdRng;
     use rand::{RngExt, SeedableRng};
@@ -195,6 +221,17 @@ mod tests {
             queue.run_step(&route, "host:1", LoginStep::OpenBackend, async { Ok(start_time.elapsed()) }).await
         };
         assert_eq!(tokio::join!(storm, open_backend).1.unwrap(), STEP_DURATION);
+    }
+
+    #[test]
+    fn branches_of_one_database_leave_room_for_other_databases() {
+        let queue = LoginQueue::new(200);
+        let admit_login = |index: u64| queue.admit_login(&Route::Branch(BranchId::new(DatabaseId(0), index % 10))).ok();
+        let logins: Vec<_> = (0..200).filter_map(admit_login).collect();
+        assert_eq!(logins.len(), 158);
+        assert!(queue.admit_login(&build_route(1)).is_ok());
+        drop(logins);
+        assert!(admit_login(0).is_some());
     }
 
     struct CountGuard<'a>(&'a RefCell<Vec<usize>>, usize);

@@ -2,6 +2,8 @@
 //!
 //! Forwarding writes to the other socket straight from this buffer, so a message is neither copied nor allocated.
 
+mod allowance;
+
 use std::future::poll_fn;
 use std::io;
 use std::mem::MaybeUninit;
@@ -16,6 +18,7 @@ use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt, ReadBuf};
 use tokio::net::TcpStream;
 use tokio_rustls::TlsStream;
 
+use self::allowance::Allowance;
 use crate::protocol::{HEADER_BYTES, Messages, SqlError, SqlResult, response, sqlstate};
 use crate::threads::Socket;
 
@@ -23,6 +26,8 @@ const INITIAL_BUFFER_BYTES: usize = 8 << 10;
 const MAX_BUFFER_BYTES: usize = 128 << 10;
 /// A longer body is inspected only this far, and the rest streams through.
 const MAX_INSPECTED_BYTES: usize = 64 << 10;
+/// A description is compared after a move, so it is inspected whole. The longest has 65,535 parameter types.
+const MAX_DESCRIPTION_BYTES: usize = 2 + 4 * u16::MAX as usize;
 const KEEPALIVE_IDLE_TIME: Duration = Duration::from_secs(30);
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(5);
 
@@ -62,7 +67,7 @@ pub fn configure_socket(socket: &TcpStream) -> io::Result<()> {
 #[derive(Clone, Copy)]
 pub struct MessageView<'a> {
     pub tag: u8,
-    /// The first `MAX_INSPECTED_BYTES` of the body.
+    /// The first `MAX_INSPECTED_BYTES` of the body, or all of a description.
     pub body: &'a [u8],
     /// Includes the header.
     pub size: usize,
@@ -88,13 +93,27 @@ pub struct Peer {
     received: u64,
     /// A TLS stream can hold written bytes until it is flushed.
     is_flush_pending: bool,
+    /// The buffer may exceed `MAX_BUFFER_BYTES` in order to retain bytes.
+    pub may_retain_more: bool,
+    allowance: Allowance,
 }
 
 impl Peer {
     pub fn new(mut stream: Box<dyn Stream>) -> Self {
         let buffer = vec![0; INITIAL_BUFFER_BYTES];
         let is_encrypted = stream.get_plain_socket().is_none();
-        Self { stream, is_encrypted, buffer, base: 0, forwarded: 0, accepted: 0, received: 0, is_flush_pending: false }
+        Self {
+            stream,
+            is_encrypted,
+            buffer,
+            base: 0,
+            forwarded: 0,
+            accepted: 0,
+            received: 0,
+            is_flush_pending: false,
+            may_retain_more: false,
+            allowance: Allowance::default(),
+        }
     }
 
     pub fn is_encrypted(&self) -> bool {
@@ -176,12 +195,14 @@ impl Peer {
 
     /// Frees the end of the buffer. Bytes from `retained_position` on stay for as long as they fit.
     fn reclaim_space(&mut self, retained_position: u64) {
-        let is_full = |peer: &Self| (peer.received - peer.base) as usize == peer.buffer.len();
         let kept_position = retained_position.clamp(self.base, self.forwarded);
-        if kept_position == self.received && !is_full(self) {
+        if kept_position == self.received && self.buffer.len() > MAX_BUFFER_BYTES {
+            (self.buffer, self.allowance) = (vec![0; MAX_BUFFER_BYTES], Allowance::default());
             self.base = self.received;
-        } else if is_full(self) {
-            let can_grow = self.buffer.len() < MAX_BUFFER_BYTES;
+        } else if kept_position == self.received && !self.is_full() {
+            self.base = self.received;
+        } else if self.is_full() {
+            let can_grow = self.buffer.len() < MAX_BUFFER_BYTES || self.may_exceed_limit(retained_position);
             let new_base = if kept_position > self.base || can_grow { kept_position } else { self.forwarded };
             self.buffer.copy_within((new_base - self.base) as usize.., 0);
             if can_grow && (self.base == new_base || new_base == self.received) {
@@ -189,6 +210,23 @@ impl Peer {
             }
             self.base = new_base;
         }
+    }
+
+    fn is_full(&self) -> bool {
+        (self.received - self.base) as usize == self.buffer.len()
+    }
+
+    /// The buffer is full. It grows for a description that has not arrived whole, or within its allowance.
+    fn may_exceed_limit(&mut self, retained_position: u64) -> bool {
+        (self.accepted == self.base && matches!(self.peek_message(), Ok(None)))
+            || (self.may_retain_more
+                && retained_position == self.base
+                && self.allowance.try_grow_to(self.buffer.len() * 2))
+    }
+
+    /// Tells whether the next `poll_receive` can discard the bytes from `retained_position` on.
+    pub fn is_retention_full(&self, retained_position: u64) -> bool {
+        retained_position == self.base && self.buffer.len() >= MAX_BUFFER_BYTES && self.is_full()
     }
 
     /// Reads once. With a full buffer it is pending without a wakeup, and the caller must forward bytes first.
@@ -344,6 +382,8 @@ fn split_header(bytes: &[u8]) -> SqlResult<Option<(u8, usize)>> {
 #[inline]
 pub fn split_message(bytes: &[u8]) -> SqlResult<Option<MessageView<'_>>> {
     let Some((tag, size)) = split_header(bytes)? else { return Ok(None) };
-    let body = bytes.get(HEADER_BYTES..size.min(HEADER_BYTES + MAX_INSPECTED_BYTES));
+    let is_description = matches!(tag, response::PARAMETER_DESCRIPTION | response::ROW_DESCRIPTION);
+    let max_bytes = if is_description { MAX_DESCRIPTION_BYTES } else { MAX_INSPECTED_BYTES };
+    let body = bytes.get(HEADER_BYTES..size.min(HEADER_BYTES + max_bytes));
     Ok(body.map(|body| MessageView { tag, body, size }))
 }

@@ -42,6 +42,8 @@ pub enum RelayExit {
     Failed(SqlError),
     /// The next response refuses a request for its route version, or because the server has been replaced.
     StaleRoute,
+    /// The backend has exited without executing any pending request, because its server has been replaced.
+    ReplacedServer,
     /// The client's socket can be lent to the backend.
     Lendable,
 }
@@ -204,7 +206,7 @@ impl Relay {
                 if self.can_lend_socket(backend) {
                     return Poll::Ready(Ok(RelayExit::Lendable));
                 }
-                match self.client.poll_receive(context, self.tracker.get_answered_position()) {
+                match self.poll_requests(context) {
                     Poll::Ready(Ok(())) => has_received = true,
                     Poll::Ready(Err(error)) if error.kind() == ErrorKind::UnexpectedEof => self.is_input_closed = true,
                     Poll::Ready(Err(_)) => return Poll::Ready(Ok(RelayExit::ClientClosed)),
@@ -241,6 +243,16 @@ impl Relay {
             }
         })
         .await
+    }
+
+    /// The requests behind a restoration stay in the buffer, because they are sent again if it fails.
+    #[inline]
+    fn poll_requests(&mut self, context: &mut Context<'_>) -> Poll<std::io::Result<()>> {
+        let position = self.tracker.get_answered_position();
+        if self.restoration_batch_count > 0 && self.client.is_retention_full(position) {
+            return Poll::Pending;
+        }
+        self.client.poll_receive(context, position)
     }
 
     /// As with a direct connection, the client still gets the responses, and the backend can notice that it has left.
@@ -378,7 +390,7 @@ impl Relay {
                     if let Some(exit) = self.classify_error(backend, message.tag, message.body) {
                         backend.was_terminated = ErrorMark::split_from(message.body).0 == Some(ErrorMark::Terminated);
                         // Responses to the refused batch that are still buffered must not reach the client.
-                        if matches!(exit, RelayExit::StaleRoute)
+                        if matches!(exit, RelayExit::StaleRoute | RelayExit::ReplacedServer)
                             || self.is_unanswered_by_exiting_replica(backend, &exit)
                         {
                             backend.peer.rewind_to(backend.ready_position);

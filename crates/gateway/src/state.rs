@@ -20,7 +20,7 @@ impl Backend {
         );
         let Some(transaction) = state.get_restartable_transaction() else { return requests };
         // With the comment, a reader continues also if its endpoint has left the branch meanwhile.
-        requests.put_query(if self.target.is_read_only() { b"/* branchline session state */ BEGIN" } else { b"BEGIN" });
+        requests.put_query(b"/* branchline session state */ BEGIN");
         requests.may_open_transaction = true;
         let changes = vec![StateChange::OpenTransaction(state.open_transaction.clone())];
         let mut requests = self.append_changes(requests, changes.clone(), false);

@@ -115,6 +115,12 @@ pub fn encode_message(message: &impl Serialize) -> Vec<u8> {
     postcard::to_stdvec(message).expect("a message has only sequences of known length")
 }
 
+/// Returns the length of the result of [`encode_message`].
+pub fn measure_message(message: &impl Serialize) -> usize {
+    postcard::serialize_with_flavor(message, postcard::ser_flavors::Size::default())
+        .expect("a message has only sequences of known length")
+}
+
 pub fn decode_message<T: DeserializeOwned>(bytes: &[u8]) -> Result<T> {
     postcard::from_bytes(bytes).map_err(|error| Error::invalid_input(format!("a session state is malformed: {error}")))
 }

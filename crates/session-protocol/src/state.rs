@@ -131,6 +131,7 @@ pub enum BlockingReason {
     LoadedLibrary,
     /// The library's name.
     ExtensionState(String),
+    /// Also for any other part of the state.
     OversizedStatements,
     ReplicationConnection,
     UnreportedState,
@@ -159,7 +160,7 @@ impl Display for BlockingReason {
             Self::RandomSeed => "it has set the random seed",
             Self::LoadedLibrary => "it has loaded a library with LOAD",
             Self::ExtensionState(name) => return write!(formatter, "it can have state in the library {name:?}"),
-            Self::OversizedStatements => "its prepared statements are too large",
+            Self::OversizedStatements => "its prepared statements or settings are too large",
             Self::ReplicationConnection => "it is a replication connection",
             Self::UnreportedState => "its server does not report session state",
         })

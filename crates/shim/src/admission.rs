@@ -111,8 +111,15 @@ pub fn is_admitted() -> bool {
 }
 
 /// The transaction began on the previous server, so it may finish although its endpoint has left the branch since.
-pub fn admit_moved_transaction() {
+pub fn admit_moved_transaction(is_read_only: bool) {
     IS_ADMITTED.store(true, Relaxed);
+    if let Some((server, version)) = crate::server::find_server().zip(get_writing_version()) {
+        // Like any other transaction that began at this version, it may write until the fence closes.
+        ADMISSION_VERSION.store(version, Relaxed);
+        if !is_read_only && server.get_routing().is_ok_and(|routing| !routing.has_closed_since(version)) {
+            IS_WRITE_FENCED.store(false, Relaxed);
+        }
+    }
 }
 
 /// Tells whether the session's next transaction will be read-only.

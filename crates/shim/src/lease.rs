@@ -7,11 +7,12 @@ use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
+use branchline_session_protocol::{ErrorMark, REPLACEMENT_MESSAGE};
 use branchline_types::ErrorKind;
 
-use crate::errors::{ADMIN_SHUTDOWN, raise_error};
+use crate::errors::{ADMIN_SHUTDOWN, find_field, has_field, is_raised_by_shim, raise_error};
 use crate::postgres::{is_serving_client, read_global, sys};
-use crate::server::get_server;
+use crate::server::{find_server, get_server};
 use crate::{pipeline, release};
 
 /// Long enough for the writer to replace failed log servers.
@@ -51,6 +52,16 @@ pub fn wait_for_lease() {
 
 fn raise_lease_error(error: &branchline_types::Error) -> ! {
     raise_error(sys::FATAL, ADMIN_SHUTDOWN, format!("terminating connection because {error}"))
+}
+
+/// Returns the marked error if `body` is that of `raise_lease_error` on a replaced server, and the batch has executed nothing.
+pub fn mark_refused_input(body: &[u8]) -> Option<Vec<u8>> {
+    let is_refused = has_field(body, b"VFATAL")
+        && is_raised_by_shim(body)
+        && find_field(body, b"M").ends_with(REPLACEMENT_MESSAGE.as_bytes())
+        && !crate::outcome::has_executed()
+        && find_server().is_some_and(|server| server.is_released() && !server.was_terminated(std::process::id()));
+    is_refused.then(|| ErrorMark::RefusedUnexecuted.prepend_to(body))
 }
 
 /// Waits inside a statement, where a timeout or a cancel request must take effect. Returns false once `is_cancelled`.

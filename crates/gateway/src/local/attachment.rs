@@ -55,6 +55,9 @@ fn check_token(cluster: &Cluster, token: &GatewayTokenRecord) -> Result<()> {
     match token.expires_at.filter(|time| *time <= Timestamp::now()) {
         Some(time) => Err(Error::unauthorized(format!("token {} expired at {time}", token.name))),
         None if cluster.is_draining() => Err(Error::unavailable("the gateway is draining")),
+        None if cluster.is_isolated() => {
+            Err(Error::unavailable("the gateway reaches neither etcd nor a compute agent"))
+        }
         None => Ok(()),
     }
 }

@@ -32,8 +32,9 @@ impl Relay {
         Ok(self.client.send_messages(Messages::default().put_message(response::ERROR, &[&error.0])).await?)
     }
 
-    /// Tells whether another server can run the pending requests of a replica, because the client has no part of an answer.
-    pub fn can_repeat_reads(&self, backend: &Backend) -> bool {
+    /// Tells whether another server can run the pending requests, which have had no effect on the database, because the client
+    /// has no part of an answer.
+    pub fn can_repeat_requests(&self, backend: &Backend) -> bool {
         self.tracker.has_pending_requests()
             && !self.tracker.is_in_transaction()
             && !backend.parameters.contains_key(EXTERNAL_EFFECT_PARAMETER)
@@ -68,6 +69,9 @@ impl Relay {
         }
         let error = SqlError(body.to_vec());
         Some(match mark {
+            Some(ErrorMark::RefusedUnexecuted) if is_fatal_error(body) && self.can_repeat_requests(backend) => {
+                RelayExit::ReplacedServer
+            }
             _ if is_fatal_error(body) => RelayExit::BackendClosed(Some(error)),
             Some(ErrorMark::RefusedUnexecuted) => self.classify_refusal(backend, error),
             // The server refuses the later batches too, so nothing commits.

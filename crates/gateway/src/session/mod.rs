@@ -1,6 +1,7 @@
 //! The life of an authenticated connection: it forwards, and between transactions it follows its route and its
 //! branch's swap.
 
+mod final_types;
 mod idle_moves;
 mod interrupting;
 mod lending;
@@ -18,6 +19,7 @@ use tokio::time::{Instant, sleep, timeout_at};
 
 pub use self::idle_moves::IdleMoveSchedule;
 use self::interrupting::CANCEL_INTERVAL;
+use self::replicas::LostRequest;
 use self::spare::{SpareBackend, Succession};
 use crate::Gateway;
 use crate::backend::{Backend, InternalRequests, InternalResult, Login};
@@ -47,8 +49,7 @@ pub struct Session<'a> {
     unreported_descriptions: Vec<u8>,
     /// Set once another server has replaced the backend's.
     replaced_deadline: Option<Instant>,
-    /// Where in the client's stream the last request starts that a lost replica left unanswered.
-    lost_request_position: Option<u64>,
+    lost_request: Option<LostRequest>,
     /// Another server of the endpoint has refused the session, as after a change of its role's password.
     was_balancing_refused: bool,
 }
@@ -105,7 +106,7 @@ impl<'a> Session<'a> {
             unreported_requests: Messages::default(),
             unreported_descriptions: Vec::new(),
             replaced_deadline: None,
-            lost_request_position: None,
+            lost_request: None,
             was_balancing_refused: false,
         }
     }
@@ -170,6 +171,8 @@ impl<'a> Session<'a> {
         self.replaced_deadline = None;
         self.succession = Succession::default();
         self.relay.batches_until_loan = None;
+        // Another server takes over the request of a replica that lags or is lost.
+        self.relay.client.may_retain_more = backend.target.is_replica;
         loop {
             // `ResumeConnections` relies on this order of the two reads.
             let swap = self.gateway.swaps.get_session_state(&backend.target);
@@ -303,6 +306,14 @@ impl<'a> Session<'a> {
                 RelayExit::Failed(error) => return Err(error),
                 RelayExit::ClientClosed => return Ok(None),
                 RelayExit::BackendClosed(None) if self.relay.is_terminated => return Ok(None),
+                RelayExit::ReplacedServer if self.relay.can_repeat_requests(&backend) => {
+                    self.rewind_unanswered_requests();
+                    return Ok(Some(Departure::from_lost_backend(backend, None)));
+                }
+                RelayExit::ReplacedServer => {
+                    self.relay.tracker.discard_pending();
+                    return Err(build_refusal_error("its server has been replaced"));
+                }
                 RelayExit::StaleRoute if backend.target.is_replica => {
                     return self.leave_refusing_replica(backend).map(Some);
                 }
@@ -337,11 +348,13 @@ impl<'a> Session<'a> {
         }
         self.relay.restoration_batch_count = 0;
         // Without this error the requests behind the restoration may have run, because its responses can be lost.
-        if let Some(error) = self.relay.restoration_error.take()
-            && !(error.is_transient() && self.rewind_requests().is_some())
-        {
-            self.relay.tracker.discard_pending();
-            return Err(if backend.was_terminated { error } else { self.report_refusal(&error) });
+        if let Some(error) = self.relay.restoration_error.take() {
+            let requests = self.relay.client.get_retained_bytes(self.relay.tracker.get_answered_position());
+            if backend.was_terminated || !error.is_transient() || requests.is_none() {
+                self.relay.tracker.discard_pending();
+                return Err(if backend.was_terminated { error } else { self.report_refusal(&error) });
+            }
+            self.rewind_unanswered_requests();
         }
         if !self.relay.tracker.has_pending_requests()
             && let Some(departure) = self.unconfirmed_departure.take()
@@ -388,6 +401,19 @@ impl<'a> Session<'a> {
         Ok(unreported)
     }
 
+    /// Makes the pending requests unsent again, also those of an open batch. The buffer must have them, the client must have no
+    /// part of their responses, and their backend must not be used again.
+    fn rewind_unanswered_requests(&mut self) {
+        let Relay { client, tracker, .. } = &mut *self.relay;
+        let (position, is_in_transaction) = (tracker.get_answered_position(), tracker.is_in_transaction());
+        client.rewind_to(position);
+        self.gateway.metrics.resent_batches.inc_by(tracker.discard_pending() as u64);
+        match is_in_transaction {
+            true => tracker.record_internal_batch(position, true),
+            false => self.record_boundary(),
+        }
+    }
+
     /// Makes the pending requests unsent again, if the buffer still has them. Returns the number of their batches.
     fn rewind_requests(&mut self) -> Option<usize> {
         let Relay { client, tracker, .. } = &mut *self.relay;
@@ -430,7 +456,7 @@ impl<'a> Session<'a> {
         self.gateway.metrics.resent_batches.inc_by(sent.batch_count as u64);
         let directory = &self.gateway.directory;
         tokio::select! {
-            waited = directory.wait_for_route_version(key, endpoint.version + 1) => {
+            waited = directory.wait_for_route_version(key, endpoint.version + 1, self.gateway.get_server_timeout()) => {
                 waited.map_err(|error| self.build_move_error(error))
             }
             () = directory.wait_for_other_target(&self.handle.route, Some(&backend.target)) => Ok(()),

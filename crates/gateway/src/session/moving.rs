@@ -13,8 +13,6 @@ use crate::drain::build_eviction_error;
 use crate::protocol::{Messages, SqlError, SqlResult, request, sqlstate};
 
 const NOTIFICATION_DRAIN_TIMEOUT: Duration = Duration::from_secs(1);
-/// The old server can be hung. Without its answer, the new one accepts fewer types for a statement's parameters.
-const TYPE_DESCRIPTION_TIMEOUT: Duration = Duration::from_secs(2);
 /// A backend's exit unmaps the shared buffers, which can take over 10 ms of CPU. After a swap the old backends
 /// close at random times within this delay, so that they do not compete with the new server's first second.
 const MAX_CLOSE_DELAY: Duration = Duration::from_secs(3);
@@ -81,7 +79,7 @@ impl Session<'_> {
     /// login for a branch that the endpoint has left, so it needs a backend there.
     fn can_follow_branch(&self, current: &Target) -> bool {
         let has_backend = self.spare.as_ref().is_some_and(|spare| spare.is_holding_locks());
-        current.is_read_only()
+        current.endpoint.is_some()
             && !current.is_replica
             && (has_backend || self.login.connector.upstream.find_cluster().is_some())
     }
@@ -155,7 +153,7 @@ impl Session<'_> {
         self.check_movable(departure, Some(target))?;
         let started_at = Instant::now();
         if target.branch != departure.target.branch {
-            self.describe_final_types(departure).await;
+            self.describe_final_types(departure).await?;
         }
         let gateway = self.gateway;
         let arrival = gateway.run_attempt(route, route_target, self.open_restored_backend(departure, target)).await;
@@ -183,17 +181,6 @@ impl Session<'_> {
         let backend = self.complete_move(departure, arrival).await?;
         gateway.metrics.move_seconds.observe(started_at.elapsed().as_secs_f64());
         Ok(Ok(backend))
-    }
-
-    /// Another branch must compare its types with the current ones, of which an idle connection has had no report.
-    async fn describe_final_types(&self, departure: &mut Departure) {
-        let has_types = departure.state.statements.values().any(|statement| !statement.types.is_empty());
-        let is_needed = has_types && !self.gateway.is_replaced(&departure.target);
-        let Some(mut backend) = departure.backend.take_if(|_| is_needed) else { return };
-        if let Ok(Ok(())) = timeout(TYPE_DESCRIPTION_TIMEOUT, backend.describe_final_types()).await {
-            departure.state.statements = std::mem::take(&mut backend.state.statements);
-        }
-        self.handle.observe_backend(&mut backend).await;
     }
 
     async fn open_restored_backend(&mut self, departure: &mut Departure, target: &Target) -> SqlResult<Backend> {

@@ -1,11 +1,21 @@
 //! Leaves a replica that lags or is lost, and takes its unanswered requests to another server.
 
+use branchline_rpc::calls::gateway::ServerAddress;
+
 use super::{Departure, Session, is_server_ending};
 use crate::backend::Backend;
 use crate::control::SwapState;
 use crate::directory::{SessionRoute, Target};
 use crate::protocol::{SqlError, SqlResult, sqlstate};
 use crate::relay::build_refusal_error;
+
+/// The last request that a lost replica left unanswered.
+pub(super) struct LostRequest {
+    /// Where it starts in the client's stream.
+    position: u64,
+    /// The replica, until the request has been lost there twice.
+    first_server: Option<ServerAddress>,
+}
 
 impl Departure {
     /// Closes a backend on the primary whose time slice has ended.
@@ -47,10 +57,15 @@ impl Session<'_> {
             && !backend.peer.is_socket_readable()
     }
 
-    /// A request can be what crashes its servers, so it is repeated once.
+    fn find_earlier_loss(&self) -> Option<&LostRequest> {
+        self.lost_request.as_ref().filter(|lost| lost.position == self.relay.tracker.get_answered_position())
+    }
+
+    /// A request can be what crashes its servers, so it is repeated after one crash only. A postmaster accepts logins until it
+    /// has noticed a backend's crash, so a second loss on the same server belongs to the same crash.
     fn can_repeat_lost_requests(&self, backend: &Backend) -> bool {
-        self.relay.can_repeat_reads(backend)
-            && self.lost_request_position != Some(self.relay.tracker.get_answered_position())
+        self.relay.can_repeat_requests(backend)
+            && self.find_earlier_loss().is_none_or(|lost| lost.first_server.as_ref() == Some(&backend.target.server))
     }
 
     pub(super) fn leave_lost_replica(&mut self, backend: Backend, error: Option<SqlError>) -> SqlResult<Departure> {
@@ -58,9 +73,12 @@ impl Session<'_> {
             return self.leave_refusing_replica(backend);
         }
         if is_server_ending(&backend, error.as_ref()) && self.can_repeat_lost_requests(&backend) {
-            self.lost_request_position = Some(self.relay.tracker.get_answered_position());
+            let first_server = self.find_earlier_loss().is_none().then(|| backend.target.server.clone());
+            self.lost_request =
+                Some(LostRequest { position: self.relay.tracker.get_answered_position(), first_server });
+            self.gateway.directory.record_replica_failure(&self.handle.route, &backend.target);
             self.handle.route.avoid_primary();
-            self.rewind_reads();
+            self.rewind_unanswered_requests();
             return Ok(Departure::from_lost_backend(backend, error));
         }
         let is_unknown = |error: &SqlError| error.has_code(sqlstate::TRANSACTION_RESOLUTION_UNKNOWN);
@@ -75,18 +93,11 @@ impl Session<'_> {
     pub(super) fn leave_refusing_replica(&mut self, backend: Backend) -> SqlResult<Departure> {
         self.gateway.directory.record_replica_failure(&self.handle.route, &backend.target);
         self.gateway.metrics.replica_refusals.inc();
-        if !self.relay.can_repeat_reads(&backend) {
+        if !self.relay.can_repeat_requests(&backend) {
             self.relay.tracker.discard_pending();
             return Err(build_refusal_error("its replica lags or its endpoint has moved"));
         }
-        self.rewind_reads();
+        self.rewind_unanswered_requests();
         Ok(Departure::from_lost_backend(backend, None))
-    }
-
-    fn rewind_reads(&mut self) {
-        let position = self.relay.tracker.get_answered_position();
-        self.relay.client.rewind_to(position);
-        self.gateway.metrics.resent_batches.inc_by(self.relay.tracker.discard_pending() as u64);
-        self.record_boundary();
     }
 }

@@ -18,7 +18,9 @@ pub use self::backend::BackendTls;
 
 /// The DER bytes that start the OIDs of the RSA and the ECDSA signature algorithms.
 const RSA_OID_PREFIX: [u8; 8] = [0x2a, 0x86, 0x48, 0x86, 0xf7, 0x0d, 0x01, 0x01];
-const ECDSA_OID_PREFIX: [u8; 7] = [0x2a, 0x86, 0x48, 0xce, 0x3d, 0x04, 0x03];
+const ECDSA_OID_PREFIX: [u8; 6] = [0x2a, 0x86, 0x48, 0xce, 0x3d, 0x04];
+const SHA2_OID_PREFIX: [u8; 8] = [0x60, 0x86, 0x48, 0x01, 0x65, 0x03, 0x04, 0x02];
+const PSS_HASH_TAG: u8 = 0xa0;
 
 /// The last usable content of the certificate's files.
 pub struct ClientCertificate {
@@ -85,14 +87,32 @@ fn split_element(bytes: &[u8]) -> Option<(&[u8], &[u8])> {
     rest.split_at_checked(length.iter().fold(0, |length, &byte| length << 8 | usize::from(byte)))
 }
 
-/// Hashes a certificate with the hash function of its signature algorithm, which is its second field.
+/// `parameters` are those of an RSASSA-PSS signature. Their first field is its hash function, by default SHA-1.
+fn find_pss_digest(parameters: &[u8]) -> Option<&'static digest::Algorithm> {
+    let (fields, _) = split_element(parameters)?;
+    if fields.first() != Some(&PSS_HASH_TAG) {
+        return Some(&digest::SHA256);
+    }
+    let (oid, _) = split_element(split_element(split_element(fields)?.0)?.0)?;
+    match oid.strip_prefix(&SHA2_OID_PREFIX)? {
+        [1] => Some(&digest::SHA256),
+        [2] => Some(&digest::SHA384),
+        [3] => Some(&digest::SHA512),
+        [4] => Some(&digest::SHA224),
+        _ => None,
+    }
+}
+
+/// Hashes a certificate with the hash function of its signature algorithm, which is its second field. SHA-256 replaces MD5 and SHA-1.
 fn hash_certificate(certificate: &[u8]) -> Option<Vec<u8>> {
     let (_, signature_fields) = split_element(split_element(certificate)?.0)?;
-    let (oid, _) = split_element(split_element(signature_fields)?.0)?;
+    let (oid, parameters) = split_element(split_element(signature_fields)?.0)?;
     let algorithm = match (oid.strip_prefix(&RSA_OID_PREFIX), oid.strip_prefix(&ECDSA_OID_PREFIX)) {
-        (Some([11]), _) | (_, Some([2])) => &digest::SHA256,
-        (Some([12]), _) | (_, Some([3])) => &digest::SHA384,
-        (Some([13]), _) | (_, Some([4])) => &digest::SHA512,
+        (Some([4 | 5 | 11]), _) | (_, Some([1] | [3, 2])) => &digest::SHA256,
+        (Some([12]), _) | (_, Some([3, 3])) => &digest::SHA384,
+        (Some([13]), _) | (_, Some([3, 4])) => &digest::SHA512,
+        (Some([14]), _) | (_, Some([3, 1])) => &digest::SHA224,
+        (Some([10]), _) => find_pss_digest(parameters)?,
         _ => return None,
     };
     Some(digest::digest(algorithm, certificate).as_ref().to_vec())

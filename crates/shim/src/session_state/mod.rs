@@ -25,7 +25,7 @@ use std::sync::{LazyLock, Mutex};
 
 use branchline_session_protocol::{
     BlockingReason, FAILED_TRANSACTION_QUERY, OpenTransaction, REPORT_TOKEN_SETTING, RESTORE_QUERY, Restoration,
-    SessionState, StateChange, decode_message,
+    SessionState, StateChange, decode_message, measure_message,
 };
 use branchline_types::BranchId;
 
@@ -41,6 +41,8 @@ use crate::server::find_server;
 use crate::warming;
 
 const MAX_RESTORATION_BYTES: c_int = 256 << 20;
+/// Bounds the memory that a connection's statements, or any other part of its state, take in its gateway.
+const MAX_PART_BYTES: usize = 64 << 20;
 
 pub fn define_settings() {
     let description = c"Makes the backend report its session state to a gateway.";
@@ -94,14 +96,15 @@ fn collect_changes(status: &[u8]) -> Vec<StateChange> {
         parts.extend(settings::read_settings(status == b"I"));
         parts.push(sequences::read_sequences());
     }
+    record_changes(&mut reported_state, parts, &mut changes);
     if status == b"I" {
         let reason = blocking::find_reason();
-        parts.extend(blocking::take_write(reported_state.blocking_reason.as_ref(), reason.as_ref()));
-        parts.push(StateChange::BlockingReason(reason));
-        parts.extend(warming::read_profile());
+        let write = blocking::take_write(reported_state.blocking_reason.as_ref(), reason.as_ref());
+        let parts =
+            [write, Some(StateChange::BlockingReason(reason))].into_iter().flatten().chain(warming::read_profile());
         transaction::record_complete_report();
+        record_changes(&mut reported_state, parts, &mut changes);
     }
-    record_changes(&mut reported_state, parts, &mut changes);
     crate::outcome::record_report(status == b"I" && reported_state.blocking_reason.is_none());
     if can_move {
         changes.extend(statements::take_changes());
@@ -120,9 +123,18 @@ fn record_changes(
 ) {
     for part in parts {
         // A local gateway needs a seal also for empty defaults.
-        if !state.contains_change(&part) || matches!(part, StateChange::Defaults(_)) {
+        if state.contains_change(&part) && !matches!(part, StateChange::Defaults(_)) {
+            continue;
+        }
+        if measure_message(&part) <= MAX_PART_BYTES {
             state.apply_change(part.clone());
             changes.push(part);
+            continue;
+        }
+        // A transaction that is not described cannot move.
+        record_changes(state, [StateChange::OpenTransaction(None)], changes);
+        if !matches!(part, StateChange::OpenTransaction(_)) {
+            blocking::record_permanent_reason(BlockingReason::OversizedStatements);
         }
     }
 }

@@ -105,7 +105,9 @@ fn send_error(body: &[u8]) -> c_int {
         STATE.set(OutputState::ReportedRollback);
         return send_message(ERROR_RESPONSE, &encode_forced_rollback_error());
     }
-    let amended = outcome::amend_error(body, cursors::has_cursors).or_else(|| type_names::explain_missing_type(body));
+    let amended = outcome::amend_error(body, cursors::has_cursors)
+        .or_else(|| crate::lease::mark_refused_input(body))
+        .or_else(|| type_names::explain_missing_type(body));
     send_message(ERROR_RESPONSE, amended.as_deref().unwrap_or(body))
 }
 

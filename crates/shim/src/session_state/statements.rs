@@ -17,8 +17,6 @@ use crate::errors::{FEATURE_NOT_SUPPORTED, raise_error};
 use crate::postgres::HashTable;
 use crate::postgres::sys::{self, CachedPlanSource, RawStmt, TupleDescData};
 
-/// Bounds the memory that one connection takes in its gateway.
-const MAX_STATEMENT_BYTES: usize = 64 << 20;
 /// About what a gateway allocates for a statement besides its contents.
 const STATEMENT_OVERHEAD_BYTES: usize = 256;
 
@@ -56,7 +54,7 @@ impl KnownStatements {
             + statement.result_attributes.as_ref().map_or(0, Vec::len);
         self.byte_counts.insert(name.into(), byte_count);
         self.total_bytes += byte_count;
-        if self.total_bytes <= MAX_STATEMENT_BYTES {
+        if self.total_bytes <= super::MAX_PART_BYTES {
             let statement = Arc::new(statement);
             if !statement.types.is_empty() {
                 self.typed_statements.insert(name.into(), statement.clone());

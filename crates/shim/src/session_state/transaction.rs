@@ -176,8 +176,8 @@ fn restore_outermost_level(transaction: &RestartableTransaction) {
     if unsafe { !sys::IsTransactionBlock() || sys::FirstSnapshotSet } {
         raise_error(sys::ERROR, ADMIN_SHUTDOWN, "the connection's transaction could not be restarted".to_owned());
     }
-    if transaction.is_admitted && is_read_only_endpoint() {
-        admit_moved_transaction();
+    if transaction.is_admitted {
+        admit_moved_transaction(transaction.is_read_only);
     }
     settings::save_modes(&transaction.assigned_modes);
     // SAFETY: `SET TRANSACTION` assigns the same variables before the first snapshot. The function sets the two that `now()`
