@@ -59,8 +59,8 @@ def find_spare_backend(agents, previous_pid, role):
 class Database:
     """The database shop in a new cluster."""
 
-    def __init__(self, context, *statements, cluster_flags=(), database_flags=()):
-        self.context, self.cluster = context, context.start_cluster(*cluster_flags)
+    def __init__(self, context, *statements, cluster_flags=(), database_flags=(), settings=None):
+        self.context, self.cluster = context, context.start_cluster(*cluster_flags, settings=settings)
         self.branch_uri = self.cluster.create_database("shop", *database_flags)
         self.writes_uri = self.cluster.get_uri("shop", endpoint="writes")
         self.reads_uri = self.cluster.get_uri("shop", endpoint="reads")
