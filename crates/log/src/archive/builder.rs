@@ -7,7 +7,7 @@ use branchline_postgres_format::{SegmentSize, widen_xid};
 use branchline_types::{Error, Lsn, Result};
 use bytes::Bytes;
 
-use super::{FORMAT_VERSION, INDEX_FANOUT, IndexEntry, Root};
+use super::{FORMAT_VERSION, INDEX_FANOUT, IndexEntry, Root, SourceEpoch};
 use crate::scan::{WalScanner, visit_committed_xids};
 
 const COMPRESSION_LEVEL: i32 = 1;
@@ -107,11 +107,11 @@ impl ObjectBuilder {
         Ok(())
     }
 
-    pub fn finish_object(mut self) -> Result<ArchiveObject> {
+    pub fn finish_object(mut self, source: SourceEpoch) -> Result<ArchiveObject> {
         let end = self.scanner.get_cursor();
         assert_eq!(end.get_lsn(), self.end_lsn, "the blocks do not end at end_lsn");
         let root_extent =
-            self.write_frame(&postcard::to_stdvec(&(FORMAT_VERSION, &self.root)).map_err(Error::internal)?)?;
+            self.write_frame(&postcard::to_stdvec(&(FORMAT_VERSION, &self.root, source)).map_err(Error::internal)?)?;
         Ok(ArchiveObject { bytes: self.bytes.into(), root: self.root, root_extent, end })
     }
 }

@@ -4,7 +4,8 @@
 //!
 //! - **Blocks:** about `BLOCK_BYTES` of WAL from one record boundary to another, within one epoch.
 //! - **Nodes:** `postcard` of `INDEX_FANOUT` index entries, which describe blocks or nodes of the level below.
-//! - **The root,** last: a format version byte, then `postcard` of [`Root`].
+//! - **The root,** last: a format version byte, then `postcard` of [`Root`], then of [`SourceEpoch`]. Releases
+//!   before 0.3.0 omit the latter, and ignore it.
 //!
 //! The index is an append-only B-tree over the whole archive. A full node is written once, into the object that
 //! completes it, so it outlives everything that it describes when objects are deleted oldest first. The root holds the
@@ -18,9 +19,9 @@ mod unrecorded;
 
 use std::ops::RangeInclusive;
 
-use branchline_metadata::records::{ArchiveExtent, LogCursor};
+use branchline_metadata::records::{ArchiveExtent, LogCursor, WriterTag};
 use branchline_postgres_format::Xid;
-use branchline_types::LogPosition;
+use branchline_types::{EpochNumber, LogPosition};
 pub use builder::{ArchiveObject, Block, ObjectBuilder};
 pub use reader::{Archive, FrameCache, format_archive_path, verify_archive};
 pub use scrub::scrub_archive;
@@ -58,4 +59,11 @@ pub struct Root {
     entries: Vec<IndexEntry>,
     /// The last committed XID, widened to 64 bits. Its upper half counts wraparounds from an arbitrary origin.
     reference_xid: Option<u64>,
+}
+
+/// The recorded epoch whose WAL an object holds. After a restore of etcd, it can be the only evidence of a takeover.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct SourceEpoch {
+    pub number: EpochNumber,
+    pub writer: WriterTag,
 }

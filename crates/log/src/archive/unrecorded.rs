@@ -1,13 +1,13 @@
 //! Finds the archive objects that a restored metadata backup does not refer to.
 
-use branchline_metadata::records::{ArchiveExtent, ArchiveRecord, LogCursor, LogRecord};
+use branchline_metadata::records::{ArchiveExtent, ArchiveRecord, LogCursor, LogRecord, WriterTag};
 use branchline_postgres_format::SegmentSize;
 use branchline_types::{Error, Lsn, Result};
 use futures::TryStreamExt;
 use object_store::path::Path;
 use object_store::{ObjectMeta, ObjectStoreExt};
 
-use super::Archive;
+use super::{Archive, Root, SourceEpoch};
 use crate::protocol::messages::Chunk;
 use crate::scan::Target;
 
@@ -69,6 +69,39 @@ impl Archive {
         Ok(chunk_bytes.iter().rev().zip(last_wal.iter().rev()).any(|(left, right)| left != right))
     }
 
+    /// Returns `None` if an earlier release wrote the object of `root`, or if it is lost, which must not stop the branch.
+    pub async fn load_source_epoch(&self, root: &ArchiveExtent) -> Result<Option<SourceEpoch>> {
+        match self.load_frame(root).await {
+            Ok(contents) => Ok(postcard::from_bytes::<(u8, Root, SourceEpoch)>(&contents).ok().map(|frame| frame.2)),
+            Err(error) if error.is_retryable() => Err(error),
+            Err(_) => Ok(None),
+        }
+    }
+
+    /// Tells whether one of `objects` has another writer's WAL than the closed epochs of `log`. A replaced writer never
+    /// continues, so the last object within each epoch decides.
+    pub async fn contradicts_writers(&self, log: &LogRecord, objects: &[ArchiveExtent]) -> Result<bool> {
+        for epoch in &log.epochs {
+            let end_lsn = epoch.end.unwrap_or(epoch.start).get_lsn();
+            let last_object = objects.iter().rfind(|object| object.object_end <= end_lsn);
+            let Some(object) = last_object.filter(|object| object.object_end > epoch.start.get_lsn()) else { continue };
+            let source = match self.find_root_extent(object).await {
+                Err(error) if !error.is_retryable() => None,
+                root => self.load_source_epoch(&root?).await?,
+            };
+            if source.is_some_and(|source| source.writer != WriterTag::from_nonce(epoch.nonce)) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    async fn find_root_extent(&self, object: &ArchiveExtent) -> Result<ArchiveExtent> {
+        let response = self.objects.get(&self.get_path(object)).await.map_err(Error::unavailable)?;
+        let root_offset = find_last_frame_offset(&response.bytes().await.map_err(Error::unavailable)?)?;
+        Ok(ArchiveExtent { byte_range: root_offset..object.byte_range.end, ..*object })
+    }
+
     async fn build_continuation(
         &self,
         log: &LogRecord,
@@ -76,9 +109,7 @@ impl Archive {
         object: ArchiveExtent,
     ) -> Result<ArchiveRecord> {
         let segment_size = SegmentSize::new(log.wal_segment_bytes)?;
-        let response = self.objects.get(&self.get_path(&object)).await.map_err(Error::unavailable)?;
-        let root_offset = find_last_frame_offset(&response.bytes().await.map_err(Error::unavailable)?)?;
-        let root = ArchiveExtent { byte_range: root_offset..object.byte_range.end, ..object };
+        let root = self.find_root_extent(&object).await?;
         let deleted_below = current.map_or(Lsn::ZERO, |current| current.deleted_below);
         let mut record = ArchiveRecord { branch: self.branch, end: LogCursor::default(), root, deleted_below };
         let last_block = self.find_last_block(&record, object.object_end).await?;

@@ -16,7 +16,7 @@ use std::ops::Range;
 use branchline_metadata::records::*;
 use branchline_metadata::{Transaction, Versioned};
 use branchline_postgres_format::SegmentSize;
-use branchline_types::{BranchId, ComputeId, Error, Lsn, Result};
+use branchline_types::{BranchId, ComputeId, EpochNumber, Error, Lsn, Result};
 use futures::future::join_all;
 
 use super::LogClient;
@@ -62,6 +62,11 @@ impl ClusterInventory {
         self.servers.iter().all(|server| replicas.clone().any(|replica| replica.identity.disk == server.identity.disk))
     }
 
+    fn build_empty_epoch(&self, number: EpochNumber, start: LogCursor) -> Epoch {
+        let replicas = self.servers.iter().take(QUORUM_SIZE).cloned().collect();
+        Epoch { number, nonce: rand::random(), writer: ComputeId(UNKNOWN_IDENTITY), replicas, start, end: Some(start) }
+    }
+
     /// Returns `stored` as the next epoch of `log`, on at least a quorum of servers.
     fn build_epoch(&self, stored: &StoredEpoch, log: &LogRecord) -> Epoch {
         let other_servers = self.servers.iter().filter(|server| !stored.holders.contains(server));
@@ -79,15 +84,8 @@ impl ClusterInventory {
 
 /// Replaces the epochs of `log`, which the archive covers up to `end`, by an empty one at `end`.
 fn skip_archived_wal(log: &mut LogRecord, end: LogCursor, inventory: &ClusterInventory) {
-    let epoch = Epoch {
-        number: log.epochs.last().map(|epoch| epoch.number).unwrap_or_default(),
-        nonce: rand::random(),
-        writer: ComputeId(UNKNOWN_IDENTITY),
-        replicas: inventory.servers.iter().take(QUORUM_SIZE).cloned().collect(),
-        start: end,
-        end: Some(end),
-    };
-    log.epochs = vec![epoch];
+    let number = log.epochs.last().map(|epoch| epoch.number).unwrap_or_default();
+    log.epochs = vec![inventory.build_empty_epoch(number, end)];
 }
 
 impl StoredEpoch {
@@ -147,12 +145,16 @@ impl LogClient {
         Ok(())
     }
 
-    /// Tells whether `stored` continues after the archive's end, with other WAL before it. Then a later writer has
-    /// replaced that WAL, and the journals have recycled its first chunks.
+    /// Tells whether `stored` continues after the archive's end, although the archive ends with a later writer's WAL.
+    /// The journals have then recycled that writer's first chunks.
     async fn is_replaced_tail(&self, stored: &StoredEpoch, record: Option<&ArchiveRecord>) -> Result<bool> {
         let Some(record) = record.filter(|record| stored.range.contains(&record.end.get_lsn())) else {
             return Ok(false);
         };
+        if let Some(source) = self.open_archive(record.branch).load_source_epoch(&record.root).await? {
+            return Ok(stored.key.number <= source.number && stored.get_tag() != source.writer);
+        }
+        // An object of an earlier release names no writer, so only its bytes can differ.
         let address = ReplicaAddress { epoch: stored.key, base_lsn: record.end.get_lsn(), process: UNKNOWN_IDENTITY };
         for holder in &stored.holders {
             if let Some(chunk) = self.0.pool.read_chunks(&holder.node, address, address.base_lsn).await?.first() {
@@ -168,14 +170,15 @@ impl LogClient {
 
     /// Tells whether the journals have all WAL of `log` after `archived`, and that of the unrecorded archive objects.
     async fn has_all_wal(&self, log: &LogRecord, archived: LogCursor) -> Result<bool> {
-        let Some(object) = self.open_archive(log.branch).list_objects_after(archived.get_lsn()).await?.pop() else {
-            return Ok(true);
-        };
+        let archive = self.open_archive(log.branch);
+        let objects = archive.list_objects_after(archived.get_lsn()).await?;
+        let Some(object) = objects.last() else { return Ok(true) };
         let end_lsn = log.get_closed_end().lsn;
         Ok(object.object_end <= end_lsn
             && self.confirm_epochs(log, archived.get_lsn(), end_lsn).await.is_none()
             // Without a record boundary there, the journals end with a replaced tail.
-            && self.truncate_log(&mut log.clone(), object.object_end, archived).await.is_ok())
+            && self.truncate_log(&mut log.clone(), object.object_end, archived).await.is_ok()
+ && !archive.contradicts_writers(log, &objects).await?)
     }
 
     /// Records the archive objects that the backup lacks, unless the log may have continued after them on lost disks.
@@ -282,6 +285,7 @@ impl LogClient {
             self.record_continuation(restored, log, record.as_ref(), is_continued).await?;
         }
         let archive = self.open_archive(branch);
+        let mut last_root = record.map(|record| record.value.root);
         match mode {
             RecoveryMode::Safe => {
                 let last_object = archive.list_objects_after(end_lsn).await?.pop();
@@ -293,17 +297,21 @@ impl LogClient {
             }
             RecoveryMode::AcceptDataLoss { archive: record } => {
                 if let Some(longer) = archive.find_continuation(log, record.as_ref(), end_lsn).await? {
-                    *record = Some(longer);
+                    last_root = Some(record.insert(longer).root.clone());
                 }
                 if let Some(record) = record.as_ref().filter(|record| record.end.get_lsn() > end_lsn) {
                     skip_archived_wal(log, record.end, &inventory);
                 }
             }
         }
-        // An empty epoch uses up the remaining numbers, so that a second restore does not consider their chunks again.
-        if let Some(stored) = later_epochs.last().filter(|stored| stored.key.number >= log.get_next_number()) {
-            let epoch = inventory.build_epoch(stored, log);
-            log.epochs.push(Epoch { nonce: rand::random(), end: Some(epoch.start), ..epoch });
+        // An empty epoch uses up the remaining numbers. A second restore then does not consider their chunks again, and finds
+        // the next writer's epochs after the archive's last.
+        let mut last_number = later_epochs.last().map(|stored| stored.key.number);
+        if let Some(root) = &last_root {
+            last_number = last_number.max(archive.load_source_epoch(root).await?.map(|source| source.number));
+        }
+        if let Some(number) = last_number.filter(|number| *number >= log.get_next_number()) {
+            log.epochs.push(inventory.build_empty_epoch(number, log.get_next_start()));
         }
         (log.may_lack_epochs, log.missing_commit) = (false, None);
         Ok(())

@@ -8,7 +8,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use branchline_metadata::records::{ArchiveExtent, ArchiveRecord, LogCursor, LogRecord};
+use branchline_metadata::records::{ArchiveExtent, ArchiveRecord, LogCursor, LogRecord, WriterTag};
 use branchline_metadata::{Metadata, Transaction, Versioned};
 use branchline_postgres_format::SegmentSize;
 use branchline_types::{Error, Lsn, Result};
@@ -16,8 +16,8 @@ use tokio_util::task::AbortOnDropHandle;
 
 use super::reads::ReplicaReader;
 use super::store::Branch;
-use crate::archive::{ArchiveObject, BLOCK_BYTES, Block, ObjectBuilder, Root};
-use crate::protocol::messages::ReplicaAddress;
+use crate::archive::{ArchiveObject, BLOCK_BYTES, Block, ObjectBuilder, Root, SourceEpoch};
+use crate::protocol::messages::{EpochKey, ReplicaAddress};
 use crate::{LogClient, run_blocking};
 
 /// A backlog is archived in objects of this much WAL.
@@ -60,7 +60,8 @@ fn build_object(
         for blocks in first_part.map(compress_blocks).into_iter().chain(results) {
             blocks?.into_iter().try_for_each(|block| builder.add_block(block))?;
         }
-        builder.finish_object()
+        let EpochKey { number, nonce, .. } = reader.address.epoch;
+        builder.finish_object(SourceEpoch { number, writer: WriterTag::from_nonce(nonce) })
     })
 }
 

@@ -144,11 +144,7 @@ async fn restore_continues_after_recycled_wal_without_the_tail_of_a_replaced_wri
             end = later_end;
             wal.extend(later_wal);
         }
-        for index in 0..3 {
-            cluster.stop_server(index).await;
-            cluster.list_segments(index).iter().try_for_each(std::fs::remove_file).unwrap();
-            cluster.start_server(index).await;
-        }
+        recycle_journals(&mut cluster).await;
         let log = if is_tail_replaced { backup.clone() } else { cluster.get_log(branch).await };
         let start = if is_tail_replaced { first_end } else { end };
         let epoch = log.epochs.last().unwrap();
@@ -167,6 +163,78 @@ async fn restore_continues_after_recycled_wal_without_the_tail_of_a_replaced_wri
         assert!(cluster.client.get_incarnation(branch).is_first());
         cluster.verify_wal(branch, &wal).await;
     }
+}
+
+/// Removes all chunks, as the recycling of the journals does.
+async fn recycle_journals(cluster: &mut Cluster) {
+    for index in 0..3 {
+        cluster.stop_server(index).await;
+        cluster.list_segments(index).iter().try_for_each(std::fs::remove_file).unwrap();
+        cluster.start_server(index).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn restore_discards_replaced_tail_with_a_record_boundary_at_the_archives_end() {
+    for has_whole_tail in [false, true] {
+        let mut cluster = Cluster::start_with(3, build_eager_config()).await;
+        let branch = cluster.create_branch().await;
+        let mut writer = cluster.open_writer(branch).await;
+        let backup = cluster.get_log(branch).await;
+        let first_end = writer.commit_transactions(3, 100).await;
+        writer.writer.close().await.unwrap();
+        wait_until(async || cluster.client.get_archived_cursor(branch).get_lsn() == first_end.lsn).await;
+        let archive = cluster.context.metadata.get_required::<ArchiveRecord>(&branch).await.unwrap().value;
+        let mut successor = cluster.open_writer(branch).await;
+        let end = successor.commit_transactions(1, 5000).await;
+        successor.writer.close().await.unwrap();
+        wait_until(async || cluster.client.get_archived_cursor(branch).get_lsn() == end.lsn).await;
+        cluster.client.discard_retained_chunks();
+        let mut wal = [writer.wal, successor.wal].concat();
+
+        restore_log(&mut cluster, &backup).await;
+        cluster.context.metadata.put_record(&archive).await.unwrap();
+        wait_until(async || cluster.client.get_archived_cursor(branch).get_lsn() == first_end.lsn).await;
+        for index in 0..3 {
+            cluster.list_segments(index).iter().try_for_each(std::fs::remove_file).unwrap();
+            cluster.start_server(index).await;
+        }
+        let epoch = &backup.epochs[0];
+        let (network, address) =
+            (cluster.client.create_recoverer(branch, epoch).network, ReplicaAddress::new(branch, epoch, 0));
+        wait_until(async || network.get_status(&epoch.replicas[0].node, address, false).await.is_ok()).await;
+        if has_whole_tail {
+            assert_eq!(store_uncommitted_tail(&cluster, branch, epoch, first_end).await.0.lsn, end.lsn);
+        }
+        store_uncommitted_tail(&cluster, branch, epoch, end).await;
+
+        assert_eq!(cluster.client.get_head(branch).await.unwrap(), end, "has_whole_tail={has_whole_tail}");
+        wal.extend(commit_and_archive(&cluster, branch, 300).await.1);
+        cluster.verify_wal(branch, &wal).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn second_restore_keeps_the_commits_that_follow_recycled_epochs() {
+    let mut cluster = Cluster::start_with(3, build_eager_config()).await;
+    let branch = cluster.create_branch().await;
+    let mut wal = commit_and_archive(&cluster, branch, 100).await.1;
+    let backup = cluster.get_log(branch).await;
+    for _ in 0..3 {
+        wal.extend(commit_and_archive(&cluster, branch, 200).await.1);
+    }
+    recycle_journals(&mut cluster).await;
+    restore_and_restart(&mut cluster, &backup).await;
+    let archived_end = cluster.client.get_head(branch).await.unwrap();
+    let writer = cluster.open_writer(branch).await;
+    let epoch = cluster.get_open_epoch(branch).await;
+    let (end, later_wal) = store_uncommitted_tail(&cluster, branch, &epoch, archived_end).await;
+    drop(writer);
+    wal.extend(later_wal);
+
+    restore_and_restart(&mut cluster, &backup).await;
+    assert_eq!(cluster.client.get_head(branch).await.unwrap(), end);
+    cluster.verify_wal(branch, &wal).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -1,7 +1,8 @@
 //! Selects one bucket among copies that different hosts reach at one address.
 //!
 //! etcd names one empty object, the token. **A process uploads only while its bucket has the token, and only such a process
-//! replaces it.** It does so at its start and after its uploads, so every earlier copy lacks the token.
+//! replaces it.** It does so at its start and after its uploads, so every earlier copy lacks the token. No token follows the
+//! last uploads before a stop or a crash, so the first processes to start again require those objects too.
 //!
 //! A current copy has the token too. A starting process therefore needs a quorum of the controllers to find its new token, and
 //! is refused if a running node does not find it.
@@ -26,7 +27,7 @@ use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use super::Membership;
-use super::location::has_confirmed_backup;
+use super::location::{has_confirmed_backup, require_recorded_objects};
 
 const DATABASES_PREFIX: &str = "databases/";
 const BACKUP_PREFIX: &str = "metadata/";
@@ -206,8 +207,9 @@ fn is_quorum(confirmation_count: usize, controller_count: usize, has_verified_co
     2 * confirmation_count + usize::from(has_verified_controller) > controller_count
 }
 
-/// Succeeds if a quorum of the registered controllers finds `path`, and no verified node misses it.
-async fn ask_running_nodes(context: &NodeContext, path: &str) -> Result<()> {
+/// Succeeds if a quorum of the registered controllers finds `path`, and no verified node misses it. Returns whether a
+/// verified node has found it.
+async fn ask_running_nodes(context: &NodeContext, path: &str) -> Result<bool> {
     let mut nodes = context.metadata.list_known_records::<NodeRecord>(&()).await?;
     nodes.retain(|node| node.name != context.name);
     nodes.shuffle(&mut rand::rng());
@@ -219,12 +221,12 @@ async fn ask_running_nodes(context: &NodeContext, path: &str) -> Result<()> {
     let mut calls = FuturesUnordered::new();
     for node in controllers.chain(storage_nodes.take(MAX_STORAGE_PEER_COUNT)) {
         calls.push(async move {
-            let is_verified_controller = node.role == NodeRole::Controller
-                && context.rpc.send_call(&node.control_address, &IsBucketVerified {}, REPLY_TIMEOUT).await == Ok(true);
-            (context.rpc.send_call(&node.control_address, request, REPLY_TIMEOUT).await, node, is_verified_controller)
+            let is_verified =
+                context.rpc.send_call(&node.control_address, &IsBucketVerified {}, REPLY_TIMEOUT).await == Ok(true);
+            (context.rpc.send_call(&node.control_address, request, REPLY_TIMEOUT).await, node, is_verified)
         });
     }
-    let mut has_verified_controller = false;
+    let (mut has_verified_controller, mut has_verified_node) = (false, false);
     let mut deadline = Instant::now() + REPLY_TIMEOUT;
     loop {
         let has_quorum = is_quorum(confirmation_count, controller_count, has_verified_controller);
@@ -238,12 +240,15 @@ async fn ask_running_nodes(context: &NodeContext, path: &str) -> Result<()> {
                     node.name, context.name
                 )));
             }
-            Some((Ok(true), node, is_verified_controller)) if node.role == NodeRole::Controller => {
-                confirmation_count += 1;
-                has_verified_controller |= is_verified_controller;
+            Some((Ok(true), node, is_verified)) => {
+                has_verified_node |= is_verified;
+                if node.role == NodeRole::Controller {
+                    confirmation_count += 1;
+                    has_verified_controller |= is_verified;
+                }
             }
             Some(_) => {}
-            None if has_quorum => return Ok(()),
+            None if has_quorum => return Ok(has_verified_node),
             None => {
                 return Err(Error::unavailable(format!(
                     "only {confirmation_count} of {controller_count} controllers have confirmed it; start the others and \
@@ -259,7 +264,14 @@ async fn verify_bucket(context: &NodeContext, next_path: &mut String) -> Result<
     let NodeContext { metadata, objects, .. } = context;
     let location = metadata.get_record::<BucketLocationRecord>(&()).await?;
     objects.put(&next_path.as_str().into(), PutPayload::new()).await.map_err(Error::unavailable)?;
-    tokio::try_join!(require_token(metadata, objects), ask_running_nodes(context, next_path))?;
+    let (token, has_verified_node) =
+        tokio::try_join!(require_token(metadata, objects), ask_running_nodes(context, next_path))?;
+    // Older objects are not required, so that a lost one stops no upload. Neither are those of a restored backup.
+    if let Some(token) = token.filter(|_| !has_verified_node)
+        && token.restore_count == metadata.get_required::<ClusterRecord>(&()).await?.restore_count
+    {
+        require_recorded_objects(metadata, objects, token.revision).await?;
+    }
     loop {
         let current_location = metadata.get_record::<BucketLocationRecord>(&()).await?;
         if current_location.as_deref() != location.as_deref() {

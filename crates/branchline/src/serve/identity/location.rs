@@ -63,7 +63,7 @@ impl LocationCheck {
                 let token = require_token(&self.metadata, objects).await?;
                 // Otherwise nothing was uploaded since a restore, whose operator can have accepted lost objects.
                 if token.as_ref().is_some_and(|token| token.restore_count == cluster.restore_count) {
-                    require_recorded_objects(&self.metadata, objects).await?;
+                    require_recorded_objects(&self.metadata, objects, 0).await?;
                 }
                 Ok::<_, Error>(token)
             };
@@ -115,8 +115,9 @@ pub async fn has_confirmed_backup(
 }
 
 /// The record of a shard that was split can name a deleted manifest, so only those that a shard would open count.
-async fn list_recorded_objects(metadata: &Metadata) -> Result<HashSet<String>> {
-    let archives = metadata.list_known_records::<ArchiveRecord>(&()).await?;
+async fn list_recorded_objects(metadata: &Metadata, min_revision: Revision) -> Result<HashSet<String>> {
+    let mut archives = metadata.list_known_records::<ArchiveRecord>(&()).await?;
+    archives.retain(|archive| archive.revision >= min_revision);
     let manifests = metadata.list_known_records::<ManifestRecord>(&()).await?;
     let maps = metadata.list_known_records::<ShardMapRecord>(&()).await?;
     let shards: HashMap<_, _> = maps.iter().map(|map| (map.database, &map.shards)).collect();
@@ -124,23 +125,32 @@ async fn list_recorded_objects(metadata: &Metadata) -> Result<HashSet<String>> {
         archives.iter().map(|archive| format_archive_path(archive.branch, &archive.root).to_string()).collect();
     for records in manifests.chunk_by(|left, right| left.branch == right.branch) {
         let shards = shards.get(&records[0].branch.get_database()).into_iter().copied().flatten();
-        paths.extend(shards.filter_map(|shard| Some(shard.find_manifest(records)?.object.clone())));
+        let opened: HashSet<_> = shards.filter_map(|shard| Some(shard.find_manifest(records)?.shard)).collect();
+        let manifests = records.iter().filter(|record| opened.contains(&record.shard) && record.revision >= min_revision);
+        paths.extend(manifests.map(|record| record.object.clone()));
     }
     Ok(paths)
 }
 
-/// Requires the last object of each WAL archive, and each manifest. The token does not follow a stopping node's uploads.
-async fn require_recorded_objects(metadata: &Metadata, objects: &dyn ObjectStore) -> Result<()> {
-    let checks = stream::iter(list_recorded_objects(metadata).await?).map(|path| async move {
+/// Requires the last object of each WAL archive, and each manifest, if etcd recorded it at `min_revision` or later.
+pub async fn require_recorded_objects(
+    metadata: &Metadata,
+    objects: &dyn ObjectStore,
+    min_revision: Revision,
+) -> Result<()> {
+    let checks = stream::iter(list_recorded_objects(metadata, min_revision).await?).map(|path| async move {
         Ok::<_, Error>(Vec::from_iter((!has_object(objects, &path).await?).then_some(path)))
     });
     let missing_paths = checks.buffer_unordered(MAX_CONCURRENT_CHECKS).try_concat().await?;
+    if missing_paths.is_empty() {
+        return Ok(());
+    }
     // A running node can have replaced an object meanwhile.
-    let recorded_paths = list_recorded_objects(metadata).await?;
+    let recorded_paths = list_recorded_objects(metadata, min_revision).await?;
     missing_paths.iter().find(|path| recorded_paths.contains(*path)).map_or(Ok(()), |path| {
         Err(Error::refused(format!(
-            "it lacks {path}, which the cluster has stored; {REFUSAL_HINT}. If the previous bucket has lost that object \
-             too, upload an empty one"
+            "this node reaches a copy of the bucket that lacks {path}, which the cluster has stored; {REFUSAL_HINT}. \
+             If the original has lost that object too, upload an empty one"
         )))
     })
 }
