@@ -45,7 +45,8 @@ struct Handler {
     directory: Arc<ServerDirectory>,
     archive_queue: ArchiveQueue,
     /// The timeline on which the server writes. After a promotion, other branches may hold numbers since `origin`.
-    archive_timeline: Option<u32>,
+    timeline: u32,
+    has_archiver: bool,
     /// The local files that contain `origin.start_lsn`, and whose earlier bytes are real by now.
     completed_names: Mutex<HashSet<String>>,
     /// When each recently opened local file was found to be valid.
@@ -59,22 +60,23 @@ pub struct WalService {
 }
 
 impl WalService {
-    /// Call it before PostgreSQL starts. `archive_timeline` is the timeline on which the server will write, if it runs
-    /// with `archive_mode`.
+    /// Call it before PostgreSQL starts. `timeline` is the one on which the server will write.
     pub fn start(
         cluster: &ClusterClient,
         server: &Arc<SharedServer>,
         directory: &Arc<ServerDirectory>,
         origin: WalOrigin,
-        archive_timeline: Option<u32>,
+        timeline: u32,
+        has_archiver: bool,
     ) -> Result<Self> {
         let listener = UnixListener::bind(get_socket_path(&directory.open_socket_directory()?, WAL_SERVICE_PORT))?;
         let branch = server.get_routing()?.branch;
         let metadata = cluster.context.metadata.clone();
         let reader = Arc::new(SegmentReader::new(cluster.log.clone(), metadata.clone(), branch, origin.identity));
         let handler = Arc::new(Handler {
-            archive_queue: ArchiveQueue::new(cluster, &reader, server, directory, archive_timeline)?,
-            archive_timeline,
+            archive_queue: ArchiveQueue::new(cluster, &reader, server, directory, has_archiver.then_some(timeline))?,
+            timeline,
+            has_archiver,
             origin,
             reader,
             server: server.clone(),
@@ -96,9 +98,9 @@ impl WalService {
     /// For a standby, call it only after PostgreSQL has started. Its fabricated checkpoint can lie before the start of its
     /// timeline, so it starts with histories that name no earlier one.
     pub fn write_timeline_history(&self) -> Result<()> {
-        let Handler { origin: WalOrigin { identity, history, .. }, directory, archive_timeline, .. } = &*self.handler;
+        let Handler { origin: WalOrigin { identity, history, .. }, directory, timeline, .. } = &*self.handler;
         // A promotion's history file begins with that of the recovery target, which can be an alias.
-        let alias = archive_timeline.map(|timeline| timeline - 1).filter(|alias| *alias > identity.timeline);
+        let alias = Some(timeline - 1).filter(|alias| *alias > identity.timeline);
         for timeline in [identity.timeline].into_iter().chain(alias).filter(|timeline| *timeline > 1) {
             let contents = history.derive_history(identity.timeline, timeline).encode_file();
             directory.replace_file(&format_history_path(timeline), &contents)?;
@@ -107,7 +109,7 @@ impl WalService {
     }
 
     pub fn has_archiver(&self) -> bool {
-        self.handler.archive_timeline.is_some()
+        self.handler.has_archiver
     }
 
     pub fn get_archive_queue(&self) -> &ArchiveQueue {
@@ -153,10 +155,8 @@ impl Handler {
         if timeline < identity.timeline {
             return Ok(Some(history.derive_history(identity.timeline, timeline).encode_file()));
         }
-        let Some(own_timeline) = self.archive_timeline.filter(|own_timeline| timeline < *own_timeline) else {
-            return Ok(None);
-        };
-        if self.directory.has_file(&format_history_path(timeline))? {
+        let own_timeline = self.timeline;
+        if timeline >= own_timeline || self.directory.has_file(&format_history_path(timeline))? {
             return Ok(None);
         }
         let own_history = TimelineHistory::parse_file(&self.directory.read_file(&format_history_path(own_timeline))?)?;

@@ -4,12 +4,12 @@ use std::sync::Arc;
 
 use branchline_compute_shared::{SharedServer, SlotLog};
 use branchline_metadata::Metadata;
-use branchline_metadata::records::Incarnation;
+use branchline_metadata::records::{BranchRecord, Incarnation};
 use branchline_page_protocol::{ClusterState, SmallFile, TIMELINE_HISTORY_PATH};
 use branchline_postgres_format::{ResourceManager, TimelineHistory, WalEncoder, switch_timeline};
 use branchline_types::{BranchId, LogPosition, Lsn, Result};
 
-use crate::archiving::{allocate_timeline, configure_promotion};
+use crate::archiving::{allocate_timeline, allocate_unarchived_timeline, configure_promotion};
 use crate::blocking::run_blocking;
 use crate::cluster_client::ClusterClient;
 use crate::directory::ServerDirectory;
@@ -20,7 +20,7 @@ use crate::settings::{AUTO_CONFIGURATION_PATH, Settings};
 use crate::slots::LoggedSlots;
 use crate::wal_service::{WalOrigin, WalService};
 
-/// Without an archiver, no record has the timelines that swaps began in lost WAL, so their numbers are skipped.
+/// Before 0.3.0, no record had the timelines that swaps began without an archiver, so those of lost WAL are skipped.
 const SKIPPED_TIMELINES_PER_INCARNATION: u32 = 64;
 
 /// Returns the value that `ALTER SYSTEM`, or else the database's settings, give to the enum `name`.
@@ -58,17 +58,25 @@ pub async fn prepare_initial_wal(
     incarnation: Incarnation,
 ) -> Result<Option<(Vec<u8>, LogPosition)>> {
     if !incarnation.starts_at(position.lsn) {
-        if !has_archiver(settings, state) {
+        let is_fork =
+            |record: &BranchRecord| record.ancestry.first().is_some_and(|fork| fork.position.lsn == position.lsn);
+        let timeline = if has_archiver(settings, state) {
+            allocate_timeline(metadata, branch, &state.control, position.lsn, false).await?
+        } else if is_fork(&metadata.get_required::<BranchRecord>(&branch).await?.value) {
+            allocate_unarchived_timeline(metadata, branch, state.control.checkpoint.timeline).await?
+        } else {
             return Ok(None);
-        }
-        let timeline = allocate_timeline(metadata, branch, &state.control, position.lsn, false).await?;
+        };
         return begin_timeline(state, position, timeline);
     }
     // A backup that has the lost WAL's epochs could not be continued with this writer's.
     metadata.wait_for_backup().await?;
     let timeline = match has_archiver(settings, state) {
         true => allocate_timeline(metadata, branch, &state.control, position.lsn, true).await?,
-        false => state.control.checkpoint.timeline + incarnation.number * SKIPPED_TIMELINES_PER_INCARNATION,
+        false => {
+            let skipped_count = incarnation.number * SKIPPED_TIMELINES_PER_INCARNATION - 1;
+            allocate_unarchived_timeline(metadata, branch, state.control.checkpoint.timeline + skipped_count).await?
+        }
     };
     let (wal, position) = begin_timeline(state, position, timeline)?.unwrap_or((Vec::new(), position));
     let slots = LoggedSlots::take_from(&mut state.files, branch);
@@ -100,7 +108,9 @@ pub struct WalSetup {
     slots: LoggedSlots,
     requirements: StateRequirements,
     origin: WalOrigin,
-    archive_timeline: Option<u32>,
+    /// The timeline on which the server will write, unless it is a read replica.
+    timeline: u32,
+    has_archiver: bool,
     is_standby: bool,
     settings: Vec<(&'static str, String)>,
 }
@@ -117,21 +127,22 @@ impl WalSetup {
         let slots = LoggedSlots::take_from(&mut state.files, branch);
         let origin = WalOrigin { start_lsn, identity: state.control.get_wal_identity(), history: take_history(state)? };
         let requirements = StateRequirements::measure_state(state, &slots.list_states()?, is_standby)?;
-        let archive_timeline = has_archiver(user_settings, state).then_some(origin.identity.timeline);
-        Ok(Self { slots, requirements, origin, archive_timeline, is_standby, settings: Vec::new() })
+        let (timeline, has_archiver) = (origin.identity.timeline, has_archiver(user_settings, state));
+        Ok(Self { slots, requirements, origin, timeline, has_archiver, is_standby, settings: Vec::new() })
     }
 
-    /// Gives a standby with an archiver an unused timeline for its promotion. It can then follow no other timeline.
+    /// Gives a standby an unused timeline for its promotion. It can then follow no other timeline.
     pub async fn reserve_timeline(
         &mut self,
         metadata: &Metadata,
         branch: BranchId,
         state: &mut ClusterState,
     ) -> Result<()> {
-        if let Some(timeline) = &mut self.archive_timeline {
-            *timeline = allocate_timeline(metadata, branch, &state.control, self.origin.start_lsn, true).await?;
-            self.settings.push(configure_promotion(state, *timeline));
-        }
+        self.timeline = match self.has_archiver {
+            true => allocate_timeline(metadata, branch, &state.control, self.origin.start_lsn, true).await?,
+            false => allocate_unarchived_timeline(metadata, branch, self.timeline).await?,
+        };
+        self.settings.push(configure_promotion(state, self.timeline));
         Ok(())
     }
 
@@ -151,7 +162,7 @@ impl WalSetup {
     ) -> Result<WalService> {
         let slot_directory = directory.clone();
         run_blocking(move || self.slots.write_files(&slot_directory, self.is_standby)).await?;
-        let service = WalService::start(cluster, server, directory, self.origin, self.archive_timeline)?;
+        let service = WalService::start(cluster, server, directory, self.origin, self.timeline, self.has_archiver)?;
         if !self.is_standby {
             // The archiver's first request can precede the end of the start, and segment names follow from this file.
             service.write_timeline_history()?;

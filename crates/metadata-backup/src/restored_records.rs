@@ -60,14 +60,6 @@ pub fn add_archiving_records(backup: &mut Backup) {
         let end_lsn = log.get_closed_end().lsn.max(archived_lsn);
         let next_lsn = Lsn(end_lsn.0 - end_lsn.0 % u64::from(log.wal_segment_bytes));
         backup.put_if_absent(&ArchivingCursorRecord { branch, timelines: Vec::new(), next_lsn });
-        backup.put_if_absent(&ArchivingRecord {
-            database,
-            last_timeline: 1,
-            last_history_timeline: 1,
-            remaining_history_timelines: 0..0,
-            pending_files: Vec::new(),
-            lost_timelines: Vec::new(),
-            claim: None,
-        });
+        backup.put_if_absent(&ArchivingRecord::new(database, 1));
     }
 }

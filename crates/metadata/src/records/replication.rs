@@ -7,15 +7,16 @@ use serde::{Deserialize, Serialize};
 
 use crate::define_record;
 
-/// Keeps the WAL from `lsn`. It exists while a replication slot of the branch retains WAL.
+/// Keeps the WAL from `lsn` for the replication slots of the branch.
 ///
-/// A purged branch that `writes` has pointed to keeps a record for its `logical_slots`, with the `lsn` `Lsn::MAX`.
+/// A branch whose slots are dropped keeps a record for its `logical_slots`, with the `lsn` `Lsn::MAX`. So does a purged
+/// branch that `writes` has pointed to.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SlotPinRecord {
     pub branch: BranchId,
     pub lsn: Lsn,
-    /// The names of the logical slots, which a move of `writes` needs also while the branch has no server.
-    /// Earlier releases did not record them.
+    /// The names of all logical slots that the branch has had, because a consumer's position outlives its slot. A move of
+    /// `writes` needs them. It is `None` if there were too many, or if an earlier release did not record them.
     #[serde(default)]
     pub logical_slots: Option<Vec<String>>,
 }
@@ -62,13 +63,14 @@ pub struct ArchiverClaim {
     pub node: NodeName,
 }
 
-/// The state of the user's archive, which all branches of a database share.
+/// The timeline counter and the state of the user's archive, which all branches of a database share.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ArchivingRecord {
     pub database: DatabaseId,
     /// The highest timeline that a server has taken.
     pub last_timeline: u32,
-    /// Every history file up to this one is archived, pending or in `remaining_history_timelines`.
+    /// Every history file up to this one is archived, pending or in `remaining_history_timelines`. It is 0 until a server
+    /// runs with `archive_mode`.
     pub last_history_timeline: u32,
     #[serde(default)]
     pub remaining_history_timelines: Range<u32>,
@@ -86,8 +88,32 @@ impl ArchivingRecord {
     /// While `last_timeline` is a multiple of this, an allocation waits for the metadata backup.
     pub const TIMELINES_PER_BACKUP: u32 = 64;
 
+    pub fn new(database: DatabaseId, last_timeline: u32) -> Self {
+        Self {
+            database,
+            last_timeline,
+            last_history_timeline: 0,
+            remaining_history_timelines: 0..0,
+            pending_files: Vec::new(),
+            lost_timelines: Vec::new(),
+            claim: None,
+        }
+    }
+
+    pub fn may_have_archive(&self) -> bool {
+        self.last_history_timeline > 0
+    }
+
+    /// The archive needs no history file of the timelines before its first server.
+    pub fn begin_archive(&mut self) {
+        if !self.may_have_archive() {
+            self.last_history_timeline = self.last_timeline;
+        }
+    }
+
     /// Call it on a record from a backup. Release 0.1.0 could pass one multiple without waiting, so two intervals are skipped.
     pub fn skip_lost_timelines(&mut self) {
+        self.begin_archive();
         let first_timeline = self.last_timeline + 1;
         self.last_timeline += 2 * Self::TIMELINES_PER_BACKUP;
         self.lost_timelines.push(first_timeline..=self.last_timeline);

@@ -126,7 +126,8 @@ async fn list_recorded_objects(metadata: &Metadata, min_revision: Revision) -> R
     for records in manifests.chunk_by(|left, right| left.branch == right.branch) {
         let shards = shards.get(&records[0].branch.get_database()).into_iter().copied().flatten();
         let opened: HashSet<_> = shards.filter_map(|shard| Some(shard.find_manifest(records)?.shard)).collect();
-        let manifests = records.iter().filter(|record| opened.contains(&record.shard) && record.revision >= min_revision);
+        let manifests =
+            records.iter().filter(|record| opened.contains(&record.shard) && record.revision >= min_revision);
         paths.extend(manifests.map(|record| record.object.clone()));
     }
     Ok(paths)
