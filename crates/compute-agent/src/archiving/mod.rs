@@ -16,7 +16,7 @@ use std::time::Duration;
 
 use branchline_compute_shared::{Duty, SharedServer};
 use branchline_metadata::records::{ArchivingCursorRecord, ArchivingRecord, WalFile};
-use branchline_metadata::{Metadata, Transaction};
+use branchline_metadata::{Metadata, Transaction, Versioned};
 use branchline_postgres_format::TimelineHistory;
 use branchline_types::{BranchId, Error, Lsn, Result};
 use futures::future::try_join_all;
@@ -287,8 +287,7 @@ impl ArchiveQueue {
 
     /// Records `state.outcome` and, if `should_begin`, the next attempt, in one etcd transaction.
     async fn update_schedule(&self, state: &mut QueueState, should_begin: bool) -> Result<()> {
-        let (mut schedule, mut transaction) = self.load_schedule().await?;
-        let stored = schedule.clone();
+        let (mut schedule, mut transaction, stored_cursors) = self.load_schedule().await?;
         if should_begin {
             self.needs_new_timeline.send_replace(schedule.has_outdated_timeline());
         }
@@ -310,8 +309,14 @@ impl ArchiveQueue {
             }
         }
         self.claim_holder.update_claim(&mut schedule.archiving.claim, attempt.is_some());
-        for (part, _) in schedule.parts.iter().zip(&stored.parts).filter(|(part, old)| part.cursor != old.cursor) {
-            transaction = transaction.put_record(&part.cursor);
+        // etcd limits a transaction's size, so an ancestor's cursor is a condition only if it changes. A stale one would, because
+        // another archiver only advances it.
+        for (part, stored) in schedule.parts.iter().zip(&stored_cursors) {
+            if part.cursor != stored.value {
+                transaction = transaction.require_unchanged(stored).put_record(&part.cursor);
+            } else if stored.branch == self.branch {
+                transaction = transaction.require_unchanged(stored);
+            }
         }
         let revision = self.metadata.commit_transaction(transaction.put_record(&schedule.archiving)).await?;
         if revision.is_none() {
@@ -336,8 +341,8 @@ impl ArchiveQueue {
         Ok(())
     }
 
-    /// Also returns a transaction that requires the schedule's records to be unchanged.
-    async fn load_schedule(&self) -> Result<(Schedule, Transaction)> {
+    /// Also returns a transaction that requires its `ArchivingRecord` to be unchanged, and the stored cursor of each part.
+    async fn load_schedule(&self) -> Result<(Schedule, Transaction, Vec<Versioned<ArchivingCursorRecord>>)> {
         let timeline = self.timeline.ok_or_else(|| Error::internal("the server has no timeline for archiving"))?;
         let history_file =
             if timeline > 1 { self.directory.read_file(&format_history_path(timeline))? } else { Vec::new() };
@@ -352,16 +357,20 @@ impl ArchiveQueue {
         let cursors = lineage.iter().map(|(branch, _)| self.metadata.get_record::<ArchivingCursorRecord>(branch));
         let (archiving, cursors) =
             tokio::try_join!(self.metadata.get_required::<ArchivingRecord>(&database), try_join_all(cursors))?;
-        let mut transaction = Transaction::new().require_unchanged(&archiving);
-        let mut parts = Vec::new();
+        let transaction = Transaction::new().require_unchanged(&archiving);
+        let (mut parts, mut stored_cursors) = (Vec::new(), Vec::new());
         for (cursor, (_, range)) in cursors.into_iter().zip(lineage) {
             let Some(cursor) = cursor else { continue };
             let end_lsn = range.end.min(committed_lsn);
-            transaction = transaction.require_unchanged(&cursor);
-            parts.push(LogPart { cursor: cursor.value, end_lsn });
+            parts.push(LogPart { cursor: cursor.value.clone(), end_lsn });
+            stored_cursors.push(cursor);
         }
         let segment_size = self.server.get_segment_size();
-        Ok((Schedule { archiving: archiving.value, parts, segment_size, timeline, history }, transaction))
+        Ok((
+            Schedule { archiving: archiving.value, parts, segment_size, timeline, history },
+            transaction,
+            stored_cursors,
+        ))
     }
 
     /// Returns the next file of `schedule`, with its contents.

@@ -1,5 +1,6 @@
-//! Tells cleanup which WAL a primary's replication slots retain.
+//! Tells cleanup which WAL a primary's replication slots retain, and a move of `writes` their names.
 
+use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::time::Duration;
 
@@ -7,7 +8,7 @@ use branchline_compute_shared::SharedServer;
 use branchline_metadata::records::{BranchRecord, SlotPinRecord};
 use branchline_metadata::{Metadata, Transaction};
 use branchline_postgres_format::SlotState;
-use branchline_types::{BranchId, Error, Result};
+use branchline_types::{BranchId, Error, Lsn, Result};
 
 use super::read_state_files;
 use crate::directory::ServerDirectory;
@@ -15,6 +16,15 @@ use crate::poll_timer::wait_for_next_poll;
 
 /// Cleanup trails the log by at least this bound and the retention, so a new slot's pin precedes it.
 const POLL_INTERVAL: Duration = branchline_log::MAX_CLOCK_SKEW.checked_div(2).expect("the divisor is not zero");
+const MAX_RECORDED_NAME_COUNT: usize = 256;
+
+#[derive(Clone, Default, PartialEq)]
+struct ObservedSlots {
+    /// The first LSN that a current slot needs.
+    lsn: Option<Lsn>,
+    /// The logical slots that this server has had.
+    names: BTreeSet<String>,
+}
 
 pub async fn publish_pins(
     metadata: &Metadata,
@@ -22,15 +32,15 @@ pub async fn publish_pins(
     server: &SharedServer,
     directory: &ServerDirectory,
 ) -> Infallible {
-    let mut published_pin = None;
+    let (mut slots, mut published_slots) = (ObservedSlots::default(), None);
     loop {
         wait_for_next_poll(POLL_INTERVAL, branch.get_number() as u32).await;
         let update_pin = async {
-            let pin = build_pin(branch, server, directory)?;
-            if published_pin.as_ref() != Some(&pin) {
-                published_pin = None;
-                write_pin(metadata, branch, server, pin.as_ref()).await?;
-                published_pin = Some(pin);
+            slots.read_slots(server, directory)?;
+            if published_slots.as_ref() != Some(&slots) {
+                published_slots = None;
+                write_pin(metadata, branch, server, &slots).await?;
+                published_slots = Some(slots.clone());
             }
             Ok::<_, Error>(())
         };
@@ -42,31 +52,46 @@ pub async fn publish_pins(
     }
 }
 
-/// A physical consumer resumes at the start of a segment.
-fn build_pin(branch: BranchId, server: &SharedServer, directory: &ServerDirectory) -> Result<Option<SlotPinRecord>> {
-    let (mut restart_lsns, mut logical_slots) = (Vec::new(), Vec::new());
-    for (name, contents) in read_state_files(directory)? {
-        // Any slot can become persistent at its position: by a copy, or at the end of its creation.
-        let slot = SlotState::parse_any_file(&contents)?;
-        restart_lsns.extend(slot.get_restart_lsn());
-        logical_slots.extend((slot.is_logical() && slot.is_persistent()).then_some(name));
-    }
-    logical_slots.sort_unstable();
-    let lsn = restart_lsns.into_iter().min().map(|lsn| server.get_segment_size().get_segment_start(lsn));
-    Ok(lsn.map(|lsn| SlotPinRecord { branch, lsn, logical_slots: Some(logical_slots) }))
+/// A subscription has such a slot for each table that it copies, with a position of its own.
+fn is_table_copy_slot(name: &str) -> bool {
+    name.starts_with("pg_") && name.contains("_sync_")
 }
 
-async fn write_pin(
-    metadata: &Metadata,
-    branch: BranchId,
-    server: &SharedServer,
-    pin: Option<&SlotPinRecord>,
-) -> Result<()> {
+impl ObservedSlots {
+    fn read_slots(&mut self, server: &SharedServer, directory: &ServerDirectory) -> Result<()> {
+        let mut restart_lsns = Vec::new();
+        for (name, contents) in read_state_files(directory)? {
+            // Any slot can become persistent at its position: by a copy, or at the end of its creation.
+            let slot = SlotState::parse_any_file(&contents)?;
+            restart_lsns.extend(slot.get_restart_lsn());
+            if slot.is_logical()
+                && slot.is_persistent()
+                && self.names.len() <= MAX_RECORDED_NAME_COUNT
+                && !is_table_copy_slot(&name)
+            {
+                self.names.insert(name);
+            }
+        }
+        // A physical consumer resumes at the start of a segment.
+        self.lsn = restart_lsns.into_iter().min().map(|lsn| server.get_segment_size().get_segment_start(lsn));
+        Ok(())
+    }
+
+    fn build_pin(&self, branch: BranchId, current: Option<&SlotPinRecord>) -> Option<SlotPinRecord> {
+        let recorded_names = current.map_or(Some(Vec::new()), |pin| pin.logical_slots.clone());
+        let names = recorded_names.map(|names| Vec::from_iter(&BTreeSet::from_iter(names) | &self.names));
+        let logical_slots = names.filter(|names| names.len() <= MAX_RECORDED_NAME_COUNT);
+        let is_needed = self.lsn.is_some() || logical_slots.as_ref().is_none_or(|names| !names.is_empty());
+        is_needed.then(|| SlotPinRecord { branch, lsn: self.lsn.unwrap_or(Lsn::MAX), logical_slots })
+    }
+}
+
+async fn write_pin(metadata: &Metadata, branch: BranchId, server: &SharedServer, slots: &ObservedSlots) -> Result<()> {
     let current = metadata.get_record::<SlotPinRecord>(&branch).await?;
     let transaction =
         Transaction::new().require_current(&branch, current.as_ref()).require_present::<BranchRecord>(&branch);
-    let transaction = match pin {
-        Some(pin) => transaction.put_record(pin),
+    let transaction = match slots.build_pin(branch, current.as_deref()) {
+        Some(pin) => transaction.put_record(&pin),
         None if current.is_some() => transaction.delete_record::<SlotPinRecord>(&branch),
         None => return Ok(()),
     };
