@@ -3,6 +3,7 @@
 import time
 
 from reproductions.harness import (
+    assert_equal,
     assert_true,
     define_case,
     format_time,
@@ -11,13 +12,15 @@ from reproductions.harness import (
     try_query,
     wait_until,
 )
-from reproductions.support.databases import CLUSTER_FLAGS
+from reproductions.support.databases import CLUSTER_FLAGS, wait_for_query
+from reproductions.support.replication import assert_replica_follows, start_replica
 from reproductions.support.stock import StockServer
 
 SUM_PRICES = "SELECT sum(price) FROM prices"
 COUNT_ORDERS = "SELECT count(*) FROM orders"
 PRICE_COUNT = 1000
 ORDER_COUNT = 20_000
+GET_TIMELINE = "SELECT timeline_id FROM pg_split_walfile_name(pg_walfile_name(pg_current_wal_insert_lsn()))"
 
 
 @define_case(timeout_seconds=150)
@@ -61,3 +64,41 @@ def check_stock_replica_does_not_mix_two_branches_after_restore(context):
         f"the replica has every order of the restored branch, but {replica_sum=} and {primary_sum=}",
     )
     return f"{is_following=} {replica_sum=} {replica.read_log(2)}"
+
+
+def fail_over_to_replica(cluster):
+    def list_serving_pids():
+        endpoints = cluster.require_command("endpoint", "list", "shop")
+        replicas = [replica for endpoint in endpoints for replica in endpoint.get("replicas") or []]
+        return [replica["pid"] for replica in replicas if replica["state"] == "serving"]
+
+    cluster.require_command("endpoint", "create", "shop", "reports", "--replicas", 1)
+    pids, primary = wait_until(list_serving_pids, 60), cluster.get_compute("shop")
+    run_query(cluster.get_uri("shop"), "INSERT INTO orders SELECT generate_series(1, 1000)")
+    cluster.kill_node(primary["node"])
+    return cluster.wait_for_compute("shop", primary["pid"])["pid"] in pids
+
+
+@define_case(timeout_seconds=200)
+def check_no_two_branches_write_on_one_timeline(context):
+    """Without archive_mode, main has a swap and a failover to a read replica. A stock replica must follow it.
+
+    Trigger: a new branch of main starts before each of them. Control: none does.
+    """
+    cluster = context.start_cluster(*CLUSTER_FLAGS, "--compute-agents", 3)
+    uri = cluster.create_database("shop")
+    run_query(uri, "CREATE TABLE orders (id int)")
+    stock_replica = start_replica(context, uri)
+    timelines = run_query(uri, GET_TIMELINE)
+    for index in range(2):
+        if context.should_inject_fault:
+            cluster.require_command("branch", "create", f"shop/test-{index}", "--cache-size", "16MB")
+            timelines += run_query(cluster.get_uri(f"shop/test-{index}"), GET_TIMELINE)
+        if index == 0:
+            cluster.require_command("swap", "shop")
+        else:
+            require_condition(fail_over_to_replica(cluster), "the failover has not promoted the replica")
+        timelines += wait_for_query(uri, GET_TIMELINE)
+        run_query(uri, "INSERT INTO orders VALUES (1)")
+        assert_replica_follows(stock_replica, uri)
+    assert_equal(f"distinct {timelines=}", len(set(timelines)), len(timelines))
