@@ -9,8 +9,8 @@ reaches.
 
 **Fix.** Before a controller records another location, it requires each manifest and the last object of each WAL archive
 there. We rejected the full check of `metadata restore`, because one lost layer would prevent every move. We also rejected
-the check at every start, because one lost object would then stop all uploads. So such a copy at the bucket's own address is
-still judged by the token alone.
+the check at every start, because one lost object would then stop all uploads. [A later fix](bug-copy-at-address-lacks-last-wal.md)
+covers such a copy at the bucket's own address.
 
 The first version required every `ManifestRecord`, but those of split shards outlive their objects. The format fixture of
 204a753 showed that.

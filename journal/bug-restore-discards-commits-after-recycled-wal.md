@@ -16,7 +16,7 @@ Three details keep that safe. The record comes first, because a recovery from a 
 chunks. No log server archives a log that may lack epochs, because an archiver deletes the objects of a race that it loses. A
 chunk that spans the archive's end must have the archive's bytes, because it can be the tail of a writer whose successor's
 chunks are all recycled. A replaced tail whose first remaining chunk starts exactly at the archive's end is not recognized
-that way; it then loses only to a successor that still has a chunk.
+that way, which [a later fix](bug-restore-takes-replaced-tail.md) covers.
 
 The first version passed both cases, but not the unit test: a replica reported the end before its gap until it had trimmed
 to the new record. A sealing survey therefore names the archive's end.

@@ -894,6 +894,25 @@ def check_long_pause_of_replaced_host_keeps_archive_valid(context):
 
 
 @define_case(timeout_seconds=400)
+def check_resumed_host_reports_file_of_its_archive_command(context):
+    """A host pauses while its replaced server's command runs. Trigger: that lasts 190 s. Control: it lasts 10 s."""
+    directory = create_shared_directory(context)
+    cluster, uri = create_database(
+        context, f"{build_slow_reader(directory)} > {directory}/%f.$$ && mv {directory}/%f.$$ {directory}/%f"
+    )
+    name, compute = stall_command(uri, directory), cluster.get_compute("shop")
+    cluster.require_command("swap", "shop")
+    pause_processes_temporarily(cluster.list_processes(compute["node"]), 190 if context.should_inject_fault else 10)
+    (directory / "resume").touch()
+
+    def has_event():
+        events = cluster.require_command("events")
+        return any(event["kind"] == "archive" and name in event["description"] for event in events)
+
+    assert_equal(f"an event names {name}", wait_until(has_event, 20), context.should_inject_fault)
+
+
+@define_case(timeout_seconds=400)
 def check_archiving_continues_after_host_stops_answering_during_its_command(context):
     """Trigger: the server's host is paused for good while its command runs, and is then removed. Control: it is killed."""
     directory = create_shared_directory(context)

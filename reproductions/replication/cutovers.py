@@ -1,5 +1,6 @@
 """What a cutover takes from its source, and what remains of it after a forced recovery."""
 
+import socket
 import time
 
 from psycopg.conninfo import make_conninfo
@@ -175,3 +176,25 @@ def check_cutover_after_move_of_sources_writes_has_its_commits(context):
             time.sleep(5)
         if cluster.run_command("database", "cutover", copy).exit_code == 0:
             assert_equal("imported rows", try_query(cluster.get_uri(copy), COUNT_ORDERS), [(200,)])
+
+
+@define_case(timeout_seconds=150)
+def check_cutover_notices_stopped_source_that_was_unreachable(context):
+    """The source shuts down cleanly. A refused cutover is correct after the trigger.
+
+    Trigger: its address is then silent for 7 s, in which it commits for clients of another port. Control: it stays down.
+    """
+    cluster, source = context.start_cluster(*CLUSTER_FLAGS), start_source(context)
+    start_import(cluster, source.uri)
+    source.stop_server()
+    has_stopped = wait_until(lambda: cluster.require_command("database", "list-imports")[0]["connection_error"], 30)
+    require_condition(has_stopped, "the import has not noticed the shutdown in 30 s")
+    if context.should_inject_fault:
+        with socket.create_server(("127.0.0.1", source.port)):
+            source.start_server(port=source.port + 1)
+            run_query(make_conninfo(source.uri, port=source.port + 1), INSERT_100_ORDERS)
+            source.stop_server()
+            time.sleep(7)
+    result = cluster.run_command("database", "cutover", "shop")
+    is_refused = "may have commits" in result.error.get("message", "")
+    assert_true(is_refused if context.should_inject_fault else result.exit_code == 0, f"cutover: {result}")

@@ -3,6 +3,7 @@
 import math
 import random
 import re
+import struct
 import subprocess
 import time
 from pathlib import Path
@@ -264,3 +265,30 @@ def check_documented_logical_import_keeps_rows_roles_and_sequences(context):
         assert_equal(query, rows, run_query(source.uri, query))
     assert_equal("subscriptions", try_query(uri, "SELECT subname FROM pg_subscription"), [])
     assert_equal("slots on the source", run_query(source.uri, "SELECT slot_name FROM pg_replication_slots"), [])
+
+
+@define_case(timeout_seconds=200)
+def check_import_keeps_change_of_page_whose_wrong_lsn_the_wal_passes(context):
+    """During the copy, a row is deleted in the source's buffers, and its WAL grows by 16 MB before the page is read.
+
+    Trigger: that page has an LSN 8 MB beyond the WAL, as after pg_resetwal. Control: it is intact. A failed import is correct.
+    """
+    source = start_source(context, "--no-data-checksums", autovacuum="off", bgwriter_lru_maxpages=0)
+    statements = ("CREATE DATABASE sales", "SELECT pg_current_wal_lsn() - '0/0'")
+    [(wal_lsn,)], sales_uri = run_query(source.uri, *statements), make_conninfo(source.uri, dbname="sales")
+    statements = ("CREATE TABLE orders AS SELECT generate_series(1, 100) id", "VACUUM FREEZE orders")
+    [(relative_path,)] = run_query(sales_uri, *statements, "SELECT pg_relation_filepath('orders')")
+    source.stop_server()
+    if context.should_inject_fault:
+        with (source.data_directory / relative_path).open("r+b") as file:
+            file.write(struct.pack("<II", *divmod(int(wal_lsn) + (8 << 20), 1 << 32)))
+    paused_import = PausedImport(context, source.start_server())
+    grow_wal = "SELECT pg_logical_emit_message(false, 'load', repeat('x', 16 << 20), true)"
+    run_query(sales_uri, "DELETE FROM orders WHERE id = 1", grow_wal)
+    description = paused_import.finish_copy()
+    if context.should_inject_fault and description["state"] == "failed":
+        assert_true(relative_path in description["message"], f"the error lacks {relative_path=}: {description}")
+        return
+    paused_import.cluster.require_command("database", "cutover", "shop")
+    uri = make_conninfo(paused_import.cluster.get_uri("shop"), dbname="sales")
+    assert_equal("imported rows", try_query(uri, "SELECT count(*) FROM orders"), [(99,)])

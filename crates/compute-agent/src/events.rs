@@ -1,10 +1,10 @@
-//! Records the restarts of a server on its own host, which change no assignment.
+//! Records the events that change no assignment.
 
 use std::time::Duration;
 
-use branchline_metadata::Transaction;
 use branchline_metadata::records::{BranchRecord, EventKind, EventRecord};
-use branchline_types::{BranchId, ComputeId};
+use branchline_metadata::{Metadata, Transaction};
+use branchline_types::{BranchId, ComputeId, Error};
 
 use crate::cluster_client::ClusterClient;
 
@@ -16,14 +16,23 @@ pub fn describe_earlier_run(cluster: &ClusterClient, branch: BranchId, compute: 
     (writer == compute).then(|| "its compute agent restarted".to_owned())
 }
 
-/// It returns at once, so that etcd delays no server.
 pub fn record_restart(cluster: &ClusterClient, branch: BranchId, cause: String) {
     let description = format!("on {}", cluster.context.name);
     let event = EventRecord::new(&cluster.records.branches, branch, EventKind::Restart, description, cause);
-    let transaction = Transaction::new().require_present::<BranchRecord>(&branch).put_record(&event);
-    let metadata = cluster.records.metadata.clone();
+    record_event(cluster.records.metadata.clone(), event);
+}
+
+/// It returns at once, so that etcd delays no server.
+pub fn record_event(metadata: Metadata, event: EventRecord) {
+    let transaction = Transaction::new().require_present::<BranchRecord>(&event.branch).put_record(&event);
     tokio::spawn(async move {
-        while metadata.commit_transaction(transaction.clone()).await.is_err_and(|error| error.is_retryable()) {
+        let commit_event = async || {
+            if event.kind != EventKind::Archive || metadata.is_latest_format_in_force().await? {
+                metadata.commit_transaction(transaction.clone()).await?;
+            }
+            Ok::<_, Error>(())
+        };
+        while commit_event().await.is_err_and(|error| error.is_retryable()) {
             tokio::time::sleep(RETRY_DELAY).await;
         }
     });

@@ -29,13 +29,12 @@ const READ_BUFFER_BYTES: usize = 256 << 10;
 const MAX_MESSAGE_BYTES: i32 = 2 * MAX_SMALL_FILE_BYTES as i32;
 /// The signature, flags and extension length of a binary COPY, and the first row's column count.
 const COPY_PREFIX: &[u8] = b"PGCOPY\n\xFF\r\n\0\0\0\0\0\0\0\0\0\0\x01";
-const CANNOT_CONNECT_NOW_FIELD: &[u8] = b"\0C57P03\0";
 const COPY_BOTH_RESPONSE_TAG: u8 = b'W';
 /// Overrides what the source may have set for the role or the database.
 const SESSION_OPTIONS: &str = "-c search_path=pg_catalog -c role=none -c statement_timeout=0 \
     -c transaction_timeout=0 -c idle_session_timeout=0 -c temp_file_limit=-1";
 
-trait Socket: AsyncRead + AsyncWrite + Send + Sync + Unpin {}
+pub trait Socket: AsyncRead + AsyncWrite + Send + Sync + Unpin {}
 impl<T: AsyncRead + AsyncWrite + Send + Sync + Unpin> Socket for T {}
 
 /// The text of each column. A null is empty.
@@ -253,38 +252,24 @@ impl SourceConnection {
     }
 }
 
-/// Tells whether a server at `uri` can be taking commits, even if it refuses this client. The probe names no real role,
-/// so it needs no TLS, whose failure would hide the server.
-pub async fn is_source_running(uri: &Secret) -> bool {
-    let send_probe = async {
-        let mut socket = open_socket(parse_source_uri(uri)?.ssl_mode(SslMode::Disable)).await?;
-        let mut request = BytesMut::new();
-        frontend::startup_message([("user", "branchline import probe")], &mut request)?;
-        socket.write_all(&request).await?;
-        let is_error = socket.read_u8().await? == b'E';
-        let mut response = Vec::new();
-        if is_error {
-            socket.take(READ_BUFFER_BYTES as u64).read_to_end(&mut response).await.ok();
+pub async fn open_plain_socket(config: &Config) -> std::io::Result<Box<dyn Socket>> {
+    let port = config.get_ports().first().copied().unwrap_or(DEFAULT_PORT);
+    Ok(match &config.get_hosts()[0] {
+        Host::Unix(directory) => Box::new(UnixStream::connect(directory.join(format!(".s.PGSQL.{port}"))).await?),
+        Host::Tcp(host) => {
+            let socket = TcpStream::connect((host.as_str(), port)).await?;
+            socket.set_nodelay(true)?;
+            Box::new(socket)
         }
-        // A server that is starting or stopping sends this SQLSTATE.
-        Ok::<_, Error>(!response.windows(CANNOT_CONNECT_NOW_FIELD.len()).any(|field| field == CANNOT_CONNECT_NOW_FIELD))
-    };
-    matches!(timeout(CONNECT_TIMEOUT, send_probe).await, Ok(Ok(true)))
+    })
 }
 
 /// With `sslmode=require`, the certificate is verified against the system's roots, as in libpq's `verify-full`.
 async fn open_socket(config: &Config) -> Result<Box<dyn Socket>> {
-    let port = config.get_ports().first().copied().unwrap_or(DEFAULT_PORT);
-    let host = match &config.get_hosts()[0] {
-        Host::Unix(directory) => {
-            return Ok(Box::new(UnixStream::connect(directory.join(format!(".s.PGSQL.{port}"))).await?));
-        }
-        Host::Tcp(host) => host,
-    };
-    let mut socket = TcpStream::connect((host.as_str(), port)).await?;
-    socket.set_nodelay(true)?;
+    let mut socket = open_plain_socket(config).await?;
+    let Host::Tcp(host) = &config.get_hosts()[0] else { return Ok(socket) };
     if config.get_ssl_mode() != SslMode::Require {
-        return Ok(Box::new(socket));
+        return Ok(socket);
     }
     let mut request = BytesMut::new();
     frontend::ssl_request(&mut request);

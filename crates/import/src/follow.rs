@@ -12,9 +12,11 @@ use branchline_types::{ComputeId, Error, LogPosition, Lsn, Result, Timestamp};
 use bytes::{Buf, BufMut, Bytes};
 use tokio::sync::watch;
 use tokio::time::timeout;
+use tokio_util::task::AbortOnDropHandle;
 
-use crate::connection::{SourceConnection, build_protocol_error, is_source_running, parse_column};
+use crate::connection::{SourceConnection, build_protocol_error, parse_column};
 use crate::observations::{CUTOVER_MESSAGE_PREFIX, Observation, publish_observation};
+use crate::probes::{is_source_running, wait_for_possible_restart};
 use crate::record::{Import, PROGRESS_INTERVAL};
 use crate::repair::{Repairs, collect_repairs};
 
@@ -247,6 +249,11 @@ impl Follower<'_> {
             collect_repairs(&record, &event, &mut self.repairs)?;
             let is_during_copy = !self.state.is_consistent_at(record.start_lsn);
             self.copy.lacks_full_page_writes |= is_during_copy && shows_disabled_full_page_writes(&record, &event);
+            // Without `full_page_writes`, the images end with the backup mode, before the copy's end is known here.
+            match &mut *self.import.imaged_pages.lock() {
+                Some(pages) if is_during_copy && !self.copy.lacks_full_page_writes => pages.check_record(&record)?,
+                pages => *pages = None,
+            }
             if is_during_copy && let Event::Checkpoint { is_shutdown, .. } = event {
                 self.copy.add_source_checkpoint(record.start_lsn, is_shutdown);
             }
@@ -260,6 +267,8 @@ impl Follower<'_> {
             match event {
                 Event::Checkpoint { is_shutdown: true, .. } if record.start_lsn >= self.connection_lsn => {
                     self.shutdown_lsn = Some(record.end_lsn);
+                    let monitor = tokio::spawn(wait_for_possible_restart(self.import.source_uri.clone()));
+                    *self.import.shutdown_monitor.lock() = Some(AbortOnDropHandle::new(monitor));
                 }
                 Event::LogicalMessage { prefix, content, .. } if prefix == CUTOVER_MESSAGE_PREFIX.as_bytes() => {
                     publish_observation(self.import.branch, Observation::CutoverMessage(content.to_vec()));

@@ -16,6 +16,8 @@ mod dependencies;
 mod first_state;
 mod follow;
 mod observations;
+mod page_images;
+mod probes;
 mod record;
 mod repair;
 mod source;
@@ -23,7 +25,7 @@ mod source;
 use std::collections::HashMap;
 use std::convert::Infallible;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use branchline_cluster_client::ClusterClient;
 use branchline_metadata::Transaction;
@@ -35,7 +37,7 @@ use tracing::Instrument;
 
 pub use crate::access_rules::read_access_rules;
 use crate::base_backup::BaseBackup;
-use crate::connection::{SourceConnection, is_source_running};
+use crate::connection::SourceConnection;
 pub use crate::dependencies::list_dependencies;
 use crate::observations::{Observation, publish_observation};
 use crate::record::Import;
@@ -43,8 +45,6 @@ pub use crate::repair::{LOCKED_DATABASES, PREPARED_LOCKS};
 pub use crate::source::{find_cutover_lsn, inspect_source};
 
 const RETRY_INTERVAL: Duration = Duration::from_millis(500);
-/// During a longer interval between two probes, the source can have started, committed and stopped again.
-const MAX_PROBE_INTERVAL: Duration = Duration::from_secs(5);
 
 /// Runs each import that names this node, for as long as its record exists. A copy records its progress once in
 /// each `checkpoint_interval`.
@@ -68,6 +68,8 @@ pub async fn follow_imports(cluster: &Arc<ClusterClient>, checkpoint_interval: D
                     checkpoint_interval,
                     copy_progress: Default::default(),
                     consistent_lsn: Default::default(),
+                    imaged_pages: Default::default(),
+                    shutdown_monitor: Default::default(),
                 };
                 AbortOnDropHandle::new(tokio::spawn(import.run_to_end(record.state.clone()).instrument(span)))
             };
@@ -112,6 +114,7 @@ impl Import {
             let mut session = source::open_session(&self.source_uri, &build_state(Lsn::ZERO)).await?;
             let start_lsn = segment_size.get_boundary_before(copy::start_backup_mode(&mut session).await?);
             let start = first_state::find_start_position(&mut session, timeline, segment_size, start_lsn).await?;
+            *self.imaged_pages.lock() = Some(Default::default());
             (BaseBackup { start, state: build_state(start_lsn), unlogged_relation_count: 0 }, Some(session))
         };
 
@@ -163,13 +166,10 @@ impl Import {
                 Err(error) if error.is_retryable() => state.connection_error = Some(error.message),
                 result => return result.map(|()| state.imported_lsn),
             }
-            if state.is_source_shut_down && is_source_running(&self.source_uri).await {
-                state.is_source_shut_down = false;
-            }
-            let probe_time = Instant::now();
+            state.is_source_shut_down &= !self.may_source_have_restarted();
             self.report_follow_state(&mut state).await;
             tokio::time::sleep(RETRY_INTERVAL).await;
-            state.is_source_shut_down &= probe_time.elapsed() < MAX_PROBE_INTERVAL;
+            state.is_source_shut_down &= !self.may_source_have_restarted();
             publish_observation(self.branch, Observation::Probe { is_shut_down: state.is_source_shut_down });
         }
     }

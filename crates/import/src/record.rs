@@ -8,6 +8,9 @@ use branchline_metadata::records::{CopyCheckpoint, CopyProgress, FollowState, Im
 use branchline_metadata::{TableCache, Transaction, Versioned};
 use branchline_types::{BranchId, Error, Lsn, Result, Secret};
 use parking_lot::Mutex;
+use tokio_util::task::AbortOnDropHandle;
+
+use crate::page_images::ImagedPages;
 
 pub const PROGRESS_INTERVAL: Duration = Duration::from_millis(250);
 
@@ -21,9 +24,17 @@ pub struct Import {
     /// The copy sets this field and the next. Only the follower writes the record's state, and includes them.
     pub copy_progress: Mutex<CopyProgress>,
     pub consistent_lsn: OnceLock<Lsn>,
+    /// Present during the copy, if this process has decoded all of the WAL.
+    pub imaged_pages: Mutex<Option<ImagedPages>>,
+    /// Runs `wait_for_possible_restart` since the source's last shutdown checkpoint.
+    pub shutdown_monitor: Mutex<Option<AbortOnDropHandle<()>>>,
 }
 
 impl Import {
+    pub fn may_source_have_restarted(&self) -> bool {
+        self.shutdown_monitor.lock().as_ref().is_none_or(|monitor| monitor.is_finished())
+    }
+
     pub fn is_cutover_reached(&self, state: &FollowState) -> bool {
         let cutover_lsn = self.records.get_record(&self.name).and_then(|record| Some(record.cutover.as_ref()?.lsn));
         cutover_lsn.is_some_and(|lsn| state.imported_lsn >= lsn) && state.is_consistent_at(state.imported_lsn)

@@ -8,9 +8,10 @@ use branchline_rpc::calls::import::SourceDescription;
 use branchline_types::{Error, Lsn, Result, Secret};
 use tokio::time::timeout;
 
-use crate::connection::{ConnectionKind, SourceConnection, is_source_running, parse_column, parse_source_uri};
+use crate::connection::{ConnectionKind, SourceConnection, parse_column, parse_source_uri};
 use crate::follow::reserve_wal;
 use crate::observations::{CUTOVER_MESSAGE_PREFIX, Observer};
+use crate::probes::is_source_running;
 use crate::record::PROGRESS_INTERVAL;
 use crate::repair::{check_imported_transactions, check_prepared_transactions};
 

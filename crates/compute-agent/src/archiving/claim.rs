@@ -20,7 +20,7 @@ pub const RENEWAL_INTERVAL: Duration = Duration::from_secs(1);
 /// Lets the service manager end the processes of an agent that has exited.
 const MIN_EXPIRY_TIMEOUT: Duration = Duration::from_secs(5);
 /// For a host that does not answer. One that is only cut off interrupts its command after `ATTEMPT_TIMEOUT`.
-const MAX_EXPIRY_TIMEOUT: Duration = super::ATTEMPT_TIMEOUT.saturating_add(Duration::from_secs(60));
+pub const MAX_EXPIRY_TIMEOUT: Duration = super::ATTEMPT_TIMEOUT.saturating_add(Duration::from_secs(60));
 const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// The `ArchiverClaim::owner` of each server of this agent that may be running its command.

@@ -6,6 +6,7 @@
 
 mod claim;
 mod command_processes;
+mod overlap;
 mod schedule;
 mod status_files;
 mod timelines;
@@ -27,6 +28,7 @@ use tokio::time::{Instant, sleep};
 use self::claim::ClaimHolder;
 pub use self::claim::has_archive_attempt;
 pub use self::command_processes::ArchiverProcess;
+use self::overlap::{OverlapMonitor, OverlapReporter};
 use self::schedule::{LogPart, Schedule};
 pub use self::timelines::{
     allocate_timeline, allocate_unarchived_timeline, configure_promotion, format_history_path, reserve_replica_timeline,
@@ -53,6 +55,7 @@ struct Attempt {
     /// The file is in `pg_wal` only for this attempt.
     is_temporary: bool,
     start_time: Instant,
+    overlap_monitor: OverlapMonitor,
 }
 
 #[derive(Default)]
@@ -82,6 +85,7 @@ pub struct ArchiveQueue {
     timeline: Option<u32>,
     state: Mutex<QueueState>,
     claim_holder: ClaimHolder,
+    overlap_reporter: OverlapReporter,
     has_backlog: AtomicBool,
     needs_new_timeline: watch::Sender<bool>,
     shutdown_deadline: OnceLock<Instant>,
@@ -105,12 +109,15 @@ impl ArchiveQueue {
         directory: &Arc<ServerDirectory>,
         timeline: Option<u32>,
     ) -> Result<Self> {
+        let (metadata, branch) = (cluster.context.metadata.clone(), server.get_routing()?.branch);
+        let (branches, node) = (cluster.records.branches.clone(), cluster.context.name.clone());
         Ok(Self {
-            metadata: cluster.context.metadata.clone(),
+            overlap_reporter: OverlapReporter { metadata: metadata.clone(), branches, branch, node },
+            metadata,
             reader: reader.clone(),
             server: server.clone(),
             directory: directory.clone(),
-            branch: server.get_routing()?.branch,
+            branch,
             timeline,
             state: Mutex::default(),
             claim_holder: ClaimHolder::new(cluster.context.clone()),
@@ -172,8 +179,8 @@ impl ArchiveQueue {
         while self.timeline.is_some() {
             sleep(claim::RENEWAL_INTERVAL).await;
             self.claim_holder.probe_observed_claim().await;
-            let state = self.state.lock().await;
-            let Some(Attempt { name, start_time, .. }) = &state.attempt else {
+            let QueueState { attempt, archiver, .. } = &mut *self.state.lock().await;
+            let Some(Attempt { name, start_time, overlap_monitor, .. }) = attempt else {
                 self.claim_holder.report_end_of_attempt();
                 continue;
             };
@@ -181,13 +188,14 @@ impl ArchiveQueue {
             if !must_interrupt {
                 let has_duty =
                     self.server.get_routing().is_ok_and(|routing| routing.has_duty(Duty::ReplicateExternally));
-                match self.claim_holder.renew_claim(self.branch.get_database()).await {
+                let result = self.claim_holder.renew_claim(self.branch.get_database()).await;
+                match result.inspect(|has_claim| overlap_monitor.record_renewal(*has_claim)) {
                     Ok(true) if has_duty => renewal_time = Instant::now(),
                     Ok(has_claim) => must_interrupt = !has_claim,
                     Err(error) => tracing::debug!(%error, "the archiver's claim was not renewed"),
                 }
             }
-            if must_interrupt && let Some(archiver) = &state.archiver {
+            if must_interrupt && let Some(archiver) = archiver {
                 tracing::warn!(
                     name,
                     "interrupting the archive command, because another server may run it for this file"
@@ -335,8 +343,9 @@ impl ArchiveQueue {
             status_files::mark_ready(&self.directory, &name)?;
             let is_temporary = !self.directory.has_file(&path)?;
             self.directory.replace_file(&path, &contents)?;
+            let overlap_monitor = OverlapMonitor::new(self.overlap_reporter.clone(), name.clone());
             (state.outcome, state.attempt) =
-                (None, Some(Attempt { file, name, is_temporary, start_time: Instant::now() }));
+                (None, Some(Attempt { file, name, is_temporary, start_time: Instant::now(), overlap_monitor }));
         }
         Ok(())
     }

@@ -3,6 +3,7 @@
 use branchline_import::{LOCKED_DATABASES, PREPARED_LOCKS};
 use branchline_metadata::records::{ImportRecord, ImportRepair};
 use branchline_types::{CatalogText, Error, Result};
+use tokio_postgres::Client;
 
 use crate::admin::{AdminSessions, convert_sql_error, query_json};
 
@@ -61,6 +62,36 @@ fn build_reindex_statement(condition: &str, lock_level: &str) -> String {
     )
 }
 
+/// The indexes of unlogged tables whose concurrent build has not ended. The source's WAL has no file of theirs.
+const UNBUILT_INDEXES: &str = "pg_class JOIN pg_index ON indexrelid = oid
+    WHERE relkind = 'i' AND relpersistence = 'u' AND indislive AND NOT indisready";
+
+/// Gives those indexes a file, without which `CREATE DATABASE` cannot copy their database. They stay invalid.
+async fn create_missing_index_files(admin: &AdminSessions, database: &CatalogText) -> Result<()> {
+    let Some(session) = admin.open_unfenced_session_in(database).await? else { return Ok(()) };
+    if !query_json(&session, &format!("SELECT to_json(EXISTS (SELECT FROM {UNBUILT_INDEXES}))")).await? {
+        return Ok(());
+    }
+    let statement = format!(
+        "DO LANGUAGE branchline_repair $$ DECLARE name regclass; BEGIN
+            FOR name IN SELECT oid FROM {UNBUILT_INDEXES} LOOP
+                EXECUTE format('REINDEX INDEX %s', name);
+                UPDATE pg_index SET indisvalid = false, indisready = false WHERE indexrelid = name;
+                COMMIT;
+            END LOOP;
+        END $$"
+    );
+    run_block(&session, &statement).await
+}
+
+async fn run_block(session: &Client, block: &str) -> Result<()> {
+    // A block that commits must be a request of its own.
+    for statement in [CREATE_LANGUAGE, block, "DISCARD TEMP"] {
+        session.batch_execute(statement).await.map_err(convert_sql_error)?;
+    }
+    Ok(())
+}
+
 /// Call it before any client can connect. It can be repeated.
 pub async fn apply_repairs(admin: &AdminSessions, import: &ImportRecord, skips_locked_objects: bool) -> Result<()> {
     let query = format!(
@@ -87,11 +118,17 @@ pub async fn apply_repairs(admin: &AdminSessions, import: &ImportRecord, skips_l
                     build_reindex_statement("relpersistence = 'u' AND relam >= 16384", lock_level)
                 }
             };
-            // A block that commits must be a request of its own.
-            for statement in [CREATE_LANGUAGE, &statement, "DISCARD TEMP"] {
-                let result = session.batch_execute(statement).await.map_err(convert_sql_error);
-                result.map_err(|error| error.add_context(format!("repairing {kind:?} in database {name}")))?;
-            }
+            let result = run_block(&session, &statement).await;
+            result.map_err(|error| error.add_context(format!("repairing {kind:?} in database {name}")))?;
+        }
+        // No query reads such an index, so a failure, as behind a prepared transaction's lock, does not stop the cutover.
+        let may_have_unlogged_tables =
+            import.unlogged_relation_count > 0 || import.repairs.contains(&(oid, ImportRepair::UnloggedIndexes));
+        if may_have_unlogged_tables
+            && !is_locked
+            && let Err(error) = create_missing_index_files(admin, &name).await
+        {
+            tracing::warn!(%name, %error, "an invalid index of an unlogged table may need REINDEX");
         }
     }
     Ok(())

@@ -28,6 +28,10 @@ const CATCH_UP_INTERVAL: Duration = Duration::from_millis(2);
 const STALL_DELAY: Duration = Duration::from_millis(50);
 /// Bounds the bytes that are sent to one replica and not acknowledged.
 const MAX_IN_FLIGHT_BYTES: u64 = 8 << 20;
+/// Lease renewals queue behind those bytes. So the bound starts here, and grows only while it is used and acknowledgements
+/// take less than `TARGET_QUEUE_DELAY`.
+const MIN_IN_FLIGHT_BYTES: u64 = 512 << 10;
+const TARGET_QUEUE_DELAY: Duration = Duration::from_millis(400);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum ReplicaState {
@@ -47,6 +51,7 @@ pub struct Progress {
     pub acknowledged_lsn: Lsn,
     /// At least `acknowledged_lsn`. It falls back to it when the connection breaks.
     sent_lsn: Lsn,
+    in_flight_limit_bytes: u64,
     announced_lsn: Lsn,
     next_heartbeat: BootTime,
     last_chunk_sent_at: BootTime,
@@ -83,7 +88,14 @@ impl Progress {
     }
 
     pub fn record_acknowledgement(&mut self, acknowledgement: Acknowledgement, end_lsn: Lsn, now: BootTime) {
-        self.acknowledged_lsn = self.acknowledged_lsn.max(acknowledgement.durable_lsn.min(end_lsn));
+        let acknowledged_lsn = self.acknowledged_lsn.max(acknowledgement.durable_lsn.min(end_lsn));
+        let (byte_count, limit) = (acknowledged_lsn - self.acknowledged_lsn, self.in_flight_limit_bytes);
+        if now > acknowledgement.lease_start + TARGET_QUEUE_DELAY {
+            self.in_flight_limit_bytes = limit.saturating_sub(byte_count / 2).max(MIN_IN_FLIGHT_BYTES);
+        } else if self.sent_lsn >= self.acknowledged_lsn + limit / 2 {
+            self.in_flight_limit_bytes = (limit + byte_count).min(MAX_IN_FLIGHT_BYTES);
+        }
+        self.acknowledged_lsn = acknowledged_lsn;
         self.sent_lsn = self.sent_lsn.max(self.acknowledged_lsn);
         self.lease_expiry = self.lease_expiry.max(acknowledgement.lease_start + LEASE_DURATION);
         self.healthy_until = self.healthy_until.max(acknowledgement.lease_start + RESPONSE_TIMEOUT);
@@ -118,7 +130,7 @@ impl Progress {
 
     /// Returns the time from which the replica may get chunks, and the LSN below which they must start.
     fn plan_chunks(&self, outbox: &Outbox, durable_lsn: Lsn, is_redundant: bool, now: BootTime) -> (BootTime, Lsn) {
-        let end_lsn = outbox.sendable_lsn.min(self.acknowledged_lsn + MAX_IN_FLIGHT_BYTES);
+        let end_lsn = outbox.sendable_lsn.min(self.acknowledged_lsn + self.in_flight_limit_bytes);
         if self.sent_lsn >= end_lsn {
             return (BootTime::ZERO, end_lsn);
         }
@@ -179,6 +191,7 @@ impl Replication {
             has_refused: false,
             acknowledged_lsn: epoch.start.get_lsn(),
             sent_lsn: epoch.start.get_lsn(),
+            in_flight_limit_bytes: MIN_IN_FLIGHT_BYTES,
             announced_lsn: Lsn::ZERO,
             next_heartbeat: BootTime::ZERO,
             last_chunk_sent_at: BootTime::ZERO,

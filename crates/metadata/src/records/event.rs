@@ -24,6 +24,8 @@ pub enum EventKind {
     Recovery,
     /// Replicas were added or retired.
     Replica,
+    /// Two servers may have run `archive_command` for one file at once.
+    Archive,
 }
 
 /// The transaction that makes a change also writes its event. A restart on the same host needs no transaction, so its agent
