@@ -2,6 +2,7 @@
 
 import time
 
+from reproductions.endpoints.replicas import list_replica_pids
 from reproductions.harness import (
     assert_equal,
     assert_true,
@@ -67,13 +68,8 @@ def check_stock_replica_does_not_mix_two_branches_after_restore(context):
 
 
 def fail_over_to_replica(cluster):
-    def list_serving_pids():
-        endpoints = cluster.require_command("endpoint", "list", "shop")
-        replicas = [replica for endpoint in endpoints for replica in endpoint.get("replicas") or []]
-        return [replica["pid"] for replica in replicas if replica["state"] == "serving"]
-
     cluster.require_command("endpoint", "create", "shop", "reports", "--replicas", 1)
-    pids, primary = wait_until(list_serving_pids, 60), cluster.get_compute("shop")
+    pids, primary = list_replica_pids(cluster), cluster.get_compute("shop")
     run_query(cluster.get_uri("shop"), "INSERT INTO orders SELECT generate_series(1, 1000)")
     cluster.kill_node(primary["node"])
     return cluster.wait_for_compute("shop", primary["pid"])["pid"] in pids

@@ -78,7 +78,7 @@ pub use release::{CatalogState, RouteState};
 pub use routing::{Routing, WriteFence};
 pub use server::{ServerConfig, SharedServer};
 pub use settings::{EARLY_RELEASE_SETTING, ENFORCED_SETTINGS, PIPELINED_COMMIT_SETTING};
-pub use slot_log::{SlotChange, SlotLog};
+pub use slot_log::{DROPPED_SLOT_PREFIX, SlotChange, SlotLog};
 pub use statement_hash::hash_statement;
 pub use unlogged::{FLUSH_UNLOGGED_SQL, STAGING_DIRECTORY, UnloggedState, format_staged_name};
 pub use wal::WalBatches;

@@ -15,6 +15,9 @@ use branchline_types::{BranchId, Result};
 /// The group of rewrite mappings, which all logical slots share. No slot's name contains a hyphen.
 const MAPPING_GROUP: &str = "rewrite-mappings";
 const CHUNK_BYTES: usize = 256 << 10;
+/// The drop of a logical slot leaves an empty file with this prefix and the slot's name in the shared directory, because the
+/// agent's polls can miss a short-lived slot.
+pub const DROPPED_SLOT_PREFIX: &str = "dropped-slot-";
 
 /// The main data of `XLOG_NOOP` records. The log is consistent after each of them.
 type Records = Vec<Vec<u8>>;

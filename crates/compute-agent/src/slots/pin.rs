@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::time::Duration;
 
-use branchline_compute_shared::SharedServer;
+use branchline_compute_shared::{DROPPED_SLOT_PREFIX, SHARED_DIRECTORY_NAME, SharedServer};
 use branchline_metadata::records::{BranchRecord, SlotPinRecord};
 use branchline_metadata::{Metadata, Transaction};
 use branchline_postgres_format::SlotState;
@@ -58,18 +58,26 @@ fn is_table_copy_slot(name: &str) -> bool {
 }
 
 impl ObservedSlots {
+    fn add_name(&mut self, name: &str) {
+        if self.names.len() <= MAX_RECORDED_NAME_COUNT && !is_table_copy_slot(name) {
+            self.names.insert(name.to_owned());
+        }
+    }
+
     fn read_slots(&mut self, server: &SharedServer, directory: &ServerDirectory) -> Result<()> {
         let mut restart_lsns = Vec::new();
         for (name, contents) in read_state_files(directory)? {
             // Any slot can become persistent at its position: by a copy, or at the end of its creation.
             let slot = SlotState::parse_any_file(&contents)?;
             restart_lsns.extend(slot.get_restart_lsn());
-            if slot.is_logical()
-                && slot.is_persistent()
-                && self.names.len() <= MAX_RECORDED_NAME_COUNT
-                && !is_table_copy_slot(&name)
-            {
-                self.names.insert(name);
+            if slot.is_logical() && slot.is_persistent() {
+                self.add_name(&name);
+            }
+        }
+        for file_name in directory.list_file_names(&format!("../{SHARED_DIRECTORY_NAME}"))? {
+            if let Some(name) = file_name.strip_prefix(DROPPED_SLOT_PREFIX) {
+                self.add_name(name);
+                directory.remove_file_if_present(&format!("../{SHARED_DIRECTORY_NAME}/{file_name}")).ok();
             }
         }
         // A physical consumer resumes at the start of a segment.

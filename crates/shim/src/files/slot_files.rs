@@ -8,7 +8,7 @@ use std::os::fd::RawFd;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 
-use branchline_compute_shared::{Backend, SlotLog};
+use branchline_compute_shared::{Backend, DROPPED_SLOT_PREFIX, SlotLog};
 use branchline_postgres_format::{SLOT_DIRECTORY, SlotState};
 use branchline_types::{Error, Result, ResultExt};
 
@@ -64,6 +64,12 @@ pub fn log_rename(source: &str, target: &str) -> Result<()> {
             && !get_server().wait_for_end_of_commit_hold(|| CurrentProcess.is_cancelled())
         {
             return Err(Error::unavailable("cannot create a replication slot: the server is being replaced"));
+        }
+        let is_logical =
+            |file: &[u8]| SlotState::parse_file(file).is_ok_and(|state| state.is_some_and(|state| state.is_logical()));
+        if new_file.is_none() && old_file.as_deref().is_some_and(is_logical) {
+            // A full disk must not prevent the drop that frees it.
+            std::fs::write(get_server().get_directory().join(format!("{DROPPED_SLOT_PREFIX}{name}")), []).ok();
         }
         slot_log.encode_slot_change(name, old_file.as_deref(), new_file.as_deref(), read_file_if_present)
     })
