@@ -100,6 +100,8 @@ pub const REVERSAL_MARKER_PREFIX: &str = "branchline.revert.v1";
 pub const UNLOGGED_WRITES_MAGIC: &[u8] = b"BLNOWAL\x01";
 /// The OID of the role as which a superuser's `COPY` runs, or zero. Setting it also makes functions run as their owners.
 pub const COPY_ROLE_SETTING: &str = "branchline.copy_role";
+/// Starts the name of each schema in which `table restore` fills its tables.
+pub const STAGING_SCHEMA_PREFIX: &str = "branchline_restore_";
 /// A table's OID and block numbers, separated by spaces. Setting it in an agent's session prefetches those pages.
 pub const PREFETCH_BLOCKS_SETTING: &str = "branchline.prefetch_blocks";
 /// Like [`PREFETCH_BLOCKS_SETTING`], with a B-tree's OID, a space and keys. A key's first field is empty or a TID's two numbers,

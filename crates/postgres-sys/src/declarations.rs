@@ -93,6 +93,8 @@ declare_postgres_interface! {
         Anum_pg_depend_refobjid: AttrNumber;
         Anum_pg_enum_enumlabel: AttrNumber;
         Anum_pg_enum_enumtypid: AttrNumber;
+        Anum_pg_index_indexrelid: AttrNumber;
+        Anum_pg_inherits_inhparent: AttrNumber;
         Anum_pg_inherits_inhrelid: AttrNumber;
         Anum_pg_language_lanplcallfoid: AttrNumber;
         Anum_pg_namespace_nspname: AttrNumber;
@@ -150,6 +152,7 @@ declare_postgres_interface! {
         CURSOR_OPT_HOLD: c_int;
         CURSOR_OPT_PARALLEL_OK: c_int;
         ClanguageId: Oid;
+        ClassOidIndexId: Oid;
         ClassTblspcRelfilenodeIndexId: Oid;
         ConstraintRelationId: Oid;
         ConstraintTypidIndexId: Oid;
@@ -217,6 +220,9 @@ declare_postgres_interface! {
         INDEXRELID: c_int;
         INDEX_ATTR_BITMAP_KEY: c_uint;
         INT4OID: Oid;
+        IndexRelationId: Oid;
+        IndexRelidIndexId: Oid;
+        InheritsParentIndexId: Oid;
         InheritsRelationId: Oid;
         InheritsRelidSeqnoIndexId: Oid;
         InvalidBlockNumber: BlockNumber;
@@ -235,6 +241,7 @@ declare_postgres_interface! {
         LargeObjectMetadataRelationId: Oid;
         LargeObjectRelationId: Oid;
         MAIN_FORKNUM: ForkNumber;
+        MAX_BACKENDS: usize;
         NAMEDATALEN: usize;
         NAMEOID: Oid;
         NAMESPACENAME: c_int;
@@ -293,6 +300,7 @@ declare_postgres_interface! {
         SHAREDINVALRELCACHE_ID: c_int;
         SHAREDINVALSNAPSHOT_ID: c_int;
         SK_ISNULL: c_int;
+        SQLlanguageId: Oid;
         STATEMENT_TIMEOUT: TimeoutId;
         STATEXTDATASTXOID: c_int;
         STATRELATTINH: c_int;
@@ -501,6 +509,7 @@ declare_postgres_interface! {
             indexrelid: Oid, indrelid: Oid, indnatts: short, indnkeyatts: short, indisunique: bool, indisvalid: bool,
             indisready: bool
         }
+        FormData_pg_inherits { inhdetachpending: bool }
         FunctionCallInfoBaseData { flinfo: *mut FmgrInfo, context: *mut Node, resultinfo: *mut Node, nargs: short }
         GucStack {}
         HASHCTL { keysize: usize, entrysize: usize }
@@ -573,10 +582,11 @@ declare_postgres_interface! {
         QueryCompletion {}
         QueryDesc {
             operation: CmdType, sourceText: *const c_char, plannedstmt: *mut PlannedStmt, estate: *mut EState,
-            planstate: *mut PlanState
+            planstate: *mut PlanState,
+            dest: *mut DestReceiver
         }
         QueryEnvironment {}
-        RangeTblEntry { relkind: c_char }
+        RangeTblEntry { relid: Oid, relkind: c_char }
         RangeVar {}
         RawStmt { stmt: *mut Node, stmt_location: c_int }
         RelFileLocator { spcOid: Oid, dbOid: Oid, relNumber: Oid }
@@ -597,6 +607,8 @@ declare_postgres_interface! {
             xids: *mut TransactionId
         }
         SMgrRelationData {}
+        SPIExecuteOptions { read_only: bool }
+        SPIParseOpenOptions { read_only: bool }
         ScanKeyData {}
         SharedInvalidationMessage {}
         SnapshotData {}
@@ -702,12 +714,15 @@ declare_postgres_interface! {
         MyDatabaseTableSpace: Oid;
         MyLatch: *mut Latch;
         MyProc: *mut PGPROC;
+        MyProcNumber: c_int;
         MyProcPid: c_int;
         MyProcPort: *mut Port;
         MyReplicationSlot: *mut ReplicationSlot;
         MyXactFlags: c_int;
         NBuffers: c_int;
+        None_Receiver: *mut DestReceiver;
         PG_exception_stack: *mut sigjmp_buf;
+        ParallelLeaderProcNumber: c_int;
         ParallelWorkerNumber: c_int;
         PostPortNumber: c_int;
         PostmasterPid: c_int;
@@ -1063,6 +1078,7 @@ declare_postgres_interface! {
         ) -> bool;
         fn pnstrdup(text: *const c_char, length: usize) -> *mut c_char;
         fn populate_compact_attribute(description: *mut TupleDescData, index: c_int);
+        fn pq_buffer_remaining_data() -> i64;
         fn pq_getbyte() -> c_int;
         fn pq_getbytes(buffer: *mut c_void, length: usize) -> c_int;
         fn pq_getmessage(buffer: *mut StringInfoData, max_length: c_int) -> c_int;

@@ -41,6 +41,8 @@ pub const Anum_pg_depend_refclassid: AttrNumber = 4;
 pub const Anum_pg_depend_refobjid: AttrNumber = 5;
 pub const Anum_pg_enum_enumlabel: AttrNumber = 4;
 pub const Anum_pg_enum_enumtypid: AttrNumber = 2;
+pub const Anum_pg_index_indexrelid: AttrNumber = 1;
+pub const Anum_pg_inherits_inhparent: AttrNumber = 2;
 pub const Anum_pg_inherits_inhrelid: AttrNumber = 1;
 pub const Anum_pg_language_lanplcallfoid: AttrNumber = 6;
 pub const Anum_pg_namespace_nspname: AttrNumber = 2;
@@ -98,6 +100,7 @@ pub const CONSTROID: c_int = 19;
 pub const CURSOR_OPT_HOLD: c_int = 32;
 pub const CURSOR_OPT_PARALLEL_OK: c_int = 2048;
 pub const ClanguageId: Oid = 13;
+pub const ClassOidIndexId: Oid = 2662;
 pub const ClassTblspcRelfilenodeIndexId: Oid = 3455;
 pub const ConstraintRelationId: Oid = 2606;
 pub const ConstraintTypidIndexId: Oid = 2666;
@@ -165,6 +168,9 @@ pub const IDLE_SESSION_TIMEOUT: TimeoutId = 9;
 pub const INDEXRELID: c_int = 34;
 pub const INDEX_ATTR_BITMAP_KEY: c_uint = 0;
 pub const INT4OID: Oid = 23;
+pub const IndexRelationId: Oid = 2610;
+pub const IndexRelidIndexId: Oid = 2679;
+pub const InheritsParentIndexId: Oid = 2187;
 pub const InheritsRelationId: Oid = 2611;
 pub const InheritsRelidSeqnoIndexId: Oid = 2680;
 pub const InvalidBlockNumber: BlockNumber = 4294967295;
@@ -183,6 +189,7 @@ pub const LW_SHARED: LWLockMode = 1;
 pub const LargeObjectMetadataRelationId: Oid = 2995;
 pub const LargeObjectRelationId: Oid = 2613;
 pub const MAIN_FORKNUM: ForkNumber = 0;
+pub const MAX_BACKENDS: usize = 262143;
 pub const NAMEDATALEN: usize = 64;
 pub const NAMEOID: Oid = 19;
 pub const NAMESPACENAME: c_int = 37;
@@ -241,6 +248,7 @@ pub const SEQRELID: c_int = 61;
 pub const SHAREDINVALRELCACHE_ID: c_int = -2;
 pub const SHAREDINVALSNAPSHOT_ID: c_int = -5;
 pub const SK_ISNULL: c_int = 1;
+pub const SQLlanguageId: Oid = 14;
 pub const STATEMENT_TIMEOUT: TimeoutId = 3;
 pub const STATEXTDATASTXOID: c_int = 62;
 pub const STATRELATTINH: c_int = 65;
@@ -563,6 +571,10 @@ impl FormData_pg_index {
     pub const indisready: Field<Self, bool> = Field::new(20);
 }
 
+impl FormData_pg_inherits {
+    pub const inhdetachpending: Field<Self, bool> = Field::new(12);
+}
+
 impl FunctionCallInfoBaseData {
     pub const flinfo: Field<Self, *mut FmgrInfo> = Field::new(0);
     pub const context: Field<Self, *mut Node> = Field::new(8);
@@ -728,9 +740,11 @@ impl QueryDesc {
     pub const plannedstmt: Field<Self, *mut PlannedStmt> = Field::new(8);
     pub const estate: Field<Self, *mut EState> = Field::new(80);
     pub const planstate: Field<Self, *mut PlanState> = Field::new(88);
+    pub const dest: Field<Self, *mut DestReceiver> = Field::new(40);
 }
 
 impl RangeTblEntry {
+    pub const relid: Field<Self, Oid> = Field::new(28);
     pub const relkind: Field<Self, c_char> = Field::new(33);
 }
 
@@ -786,6 +800,14 @@ impl RunningTransactionsData {
     pub const nextXid: Field<Self, TransactionId> = Field::new(12);
     pub const oldestRunningXid: Field<Self, TransactionId> = Field::new(16);
     pub const xids: Field<Self, *mut TransactionId> = Field::new(32);
+}
+
+impl SPIExecuteOptions {
+    pub const read_only: Field<Self, bool> = Field::new(8);
+}
+
+impl SPIParseOpenOptions {
+    pub const read_only: Field<Self, bool> = Field::new(12);
 }
 
 impl SockAddr {

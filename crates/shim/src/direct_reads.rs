@@ -96,6 +96,7 @@ fn leave_expression() {
 }
 
 fn take_snapshot(call: Call) -> usize {
+    crate::replica::later_snapshots::prepare_snapshot();
     let snapshot = call.run_original();
     if find_server().is_some() {
         check_snapshot_lease();

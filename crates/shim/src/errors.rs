@@ -39,6 +39,7 @@ pub const FEATURE_NOT_SUPPORTED: SqlState = SqlState::new(b"0A000");
 pub const INSUFFICIENT_PRIVILEGE: SqlState = SqlState::new(b"42501");
 const IO_ERROR: SqlState = SqlState::new(b"58030");
 pub const INVALID_AUTHORIZATION: SqlState = SqlState::new(b"28000");
+pub const INTERNAL_ERROR: SqlState = SqlState::new(b"XX000");
 pub const OBJECT_NOT_IN_PREREQUISITE_STATE: SqlState = SqlState::new(b"55000");
 pub const QUERY_CANCELED: SqlState = SqlState::new(b"57014");
 pub const SERIALIZATION_FAILURE: SqlState = SqlState::new(b"40001");
@@ -50,6 +51,8 @@ pub const STALE_ROUTE: SqlState = SqlState::new(b"BL001");
 
 pub const SLOT_REFUSAL: &str = "cannot change a replication slot: the connection's endpoint is read-only";
 pub const INDEX_CONFLICT: &str = "conflict with recovery: an index of the plan can lack rows of this snapshot";
+pub const PARTITION_CONFLICT: &str = "conflict with recovery: a table has lost a partition that this snapshot has";
+pub const RESTORE_CONFLICT: &str = "conflict with recovery: this snapshot is from during the restore of a table";
 pub const REPLAY_CONFLICT: &str = "the page needs a WAL record that the read replica is still replaying";
 
 /// The routine field of the errors that Branchline causes.

@@ -37,7 +37,8 @@ struct NextHooks {
 static NEXT_HOOKS: OnceLock<NextHooks> = OnceLock::new();
 
 /// They are installed in each library when it is loaded.
-pub static LIBRARY_IMPORTS: [&[Interception]; 6] = [
+pub static LIBRARY_IMPORTS: [&[Interception]; 7] = [
+    replica::later_snapshots::IMPORTS,
     explicit_flush::IMPORTS,
     commit::IMPORTS,
     scheduled_jobs::IMPORTS,
@@ -106,13 +107,15 @@ unsafe extern "C" fn start_executor(query: *mut sys::QueryDesc, flags: c_int) {
     unsafe {
         if has_agent() {
             statement_start::admit_statement(|| session_state::has_shared_snapshot(query));
-            replica::restrictions::check_plan(sys::QueryDesc::plannedstmt.read_value(query));
-            builtins::record_plan(sys::QueryDesc::plannedstmt.read_value(query));
+            let plan = sys::QueryDesc::plannedstmt.read_value(query);
+            replica::later_snapshots::record_statement(plan, sys::QueryDesc::sourceText.read_value(query));
+            builtins::record_plan(plan);
             token_confinement::replace_superuser();
         }
-        get_next_hooks().start_executor.unwrap_or(sys::standard_ExecutorStart)(query, flags);
+        let next_hook = get_next_hooks().start_executor.unwrap_or(sys::standard_ExecutorStart);
+        replica::indexes::run_step(replica::indexes::Step::StartingExecutor, || next_hook(query, flags));
         if has_agent() {
-            replica::indexes::check_indexes(query);
+            replica::restrictions::check_query(query);
         }
     }
 }
@@ -124,6 +127,7 @@ unsafe extern "C" fn end_executor(query: *mut sys::QueryDesc) {
             history::record_query(query);
         }
         get_next_hooks().end_executor.unwrap_or(sys::standard_ExecutorEnd)(query);
+        replica::later_snapshots::finish_nested_statement(sys::QueryDesc::dest.read_value(query));
     }
 }
 
@@ -151,6 +155,7 @@ unsafe extern "C" fn process_utility(
                 return run_next_hook();
             }
             statement_start::admit_statement(|| release::needs_no_new_snapshot(statement));
+            replica::later_snapshots::record_statement(plan, text);
             restrictions::check_utility_statement(statement);
             replica::restrictions::check_utility_statement(statement);
             dependency_changes::record_statement(plan, text);
@@ -170,6 +175,7 @@ unsafe extern "C" fn process_utility(
             if tag == sys::CMDTAG_CHECKPOINT {
                 explicit_flush::wait_for_written_wal(Lsn::MAX);
             }
+            replica::later_snapshots::finish_nested_statement(destination);
         });
     }
 }
@@ -210,11 +216,13 @@ unsafe extern "C" fn observe_function(
     function: *mut sys::FmgrInfo,
     argument: *mut sys::Datum,
 ) {
+    // SAFETY: the argument is PostgreSQL's.
+    let function_oid = unsafe { sys::FmgrInfo::fn_oid.read_value(function) };
     if event == sys::FHET_START {
+        replica::later_snapshots::begin_function(function_oid);
         token_confinement::replace_superuser();
     }
-    // SAFETY: the argument is PostgreSQL's.
-    restore_confinement::observe_function(event, unsafe { sys::FmgrInfo::fn_oid.read_value(function) });
+    restore_confinement::observe_function(event, function_oid);
     if let Some(next_hook) = get_next_hooks().observe_function {
         // SAFETY: the arguments are PostgreSQL's.
         unsafe { next_hook(event, function, argument) }
@@ -227,6 +235,7 @@ unsafe extern "C" fn emit_report(report: *mut sys::ErrorData) {
         if has_agent() {
             error_reports::amend_report(report);
             replica::restrictions::amend_report(report);
+            replica::indexes::amend_report(report);
             early_release::delay_log_message(report);
             replication_commands::observe_log_message(report);
         }
@@ -256,6 +265,7 @@ extern "C" fn handle_transaction_event(event: sys::XactEvent, _: *mut c_void) {
     advisory_locks::handle_transaction_event(event);
     replica::indexes::handle_transaction_event(event);
     replica::restrictions::limit_autovacuum();
+    replica::admission::expire_read_index();
 }
 
 /// PostgreSQL reads the pointer to the next callback before it runs one. So the entry that follows the dispatcher's must not be
@@ -269,6 +279,9 @@ extern "C" fn handle_subtransaction_event(
     _: *mut c_void,
 ) {
     session_state::check_seed();
+    if event == sys::SUBXACT_EVENT_ABORT_SUB {
+        replica::indexes::abandon_step();
+    }
     history::handle_subtransaction_event(event, subtransaction);
 }
 

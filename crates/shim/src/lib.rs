@@ -59,6 +59,7 @@ mod outcome;
 mod partial_requests;
 mod pipeline;
 mod postgres;
+mod process_creation;
 mod promotion;
 mod promotion_mark;
 mod read_only;

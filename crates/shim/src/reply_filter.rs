@@ -10,11 +10,14 @@ use branchline_session_protocol::ErrorMark;
 
 use crate::errors::{amend_unlogged_io_error, has_field, is_raised_by_shim};
 use crate::postgres::sys::{self, PQcommMethods};
+use crate::replica::later_snapshots;
 use crate::{partial_requests, replies};
 
 pub const ERROR_RESPONSE: u8 = b'E';
 pub const READY_FOR_QUERY: u8 = b'Z';
-const NOTICE_RESPONSE: u8 = b'N';
+pub const NOTICE_RESPONSE: u8 = b'N';
+pub const COMMAND_COMPLETE: u8 = b'C';
+const PORTAL_SUSPENDED: u8 = b's';
 /// `DataRow`, `CopyData`, `CommandComplete`, `PortalSuspended`, `FunctionCallResponse`, `RowDescription`,
 /// `ParameterDescription` and `NoData`.
 const RESULT_TAGS: &[u8] = b"DdCsVTtn";
@@ -36,7 +39,10 @@ unsafe extern "C" fn put_message(tag: c_char, body: *const c_char, length: usize
     // SAFETY: PostgreSQL passes a null pointer only for an empty body.
     let body = if length == 0 { &[] } else { unsafe { std::slice::from_raw_parts(body.cast(), length) } };
     match tag as u8 {
-        READY_FOR_QUERY => partial_requests::finish_request(),
+        READY_FOR_QUERY => {
+            partial_requests::finish_request();
+            later_snapshots::finish_request();
+        }
         // Every other mark states the batch's outcome.
         ERROR_RESPONSE if matches!(ErrorMark::split_from(body).0, None | Some(ErrorMark::Terminated)) => {
             return send_message(tag, amend_error(ErrorMark::split_from(body).1).as_deref().unwrap_or(body));
@@ -47,7 +53,11 @@ unsafe extern "C" fn put_message(tag: c_char, body: *const c_char, length: usize
         tag if RESULT_TAGS.contains(&tag) && !matches!(body, b"COMMIT\0" | b"ROLLBACK\0") => replies::check_result(),
         _ => {}
     }
-    send_message(tag, body)
+    let result = send_message(tag, body);
+    if matches!(tag as u8, COMMAND_COMPLETE | PORTAL_SUSPENDED) {
+        later_snapshots::finish_statement(body);
+    }
+    result
 }
 
 /// Returns what the client must get in place of the `ErrorResponse` with `body`.

@@ -2,7 +2,7 @@
 
 use branchline_compute_shared::PageReader;
 
-use crate::admission::{check_route, is_admitted, is_reading_session_state};
+use crate::admission::{check_route, follows_internal_commit, is_admitted, is_reading_session_state};
 use crate::errors::take_io_error;
 use crate::files::use_page_reader;
 use crate::lease::{check_login_input, check_snapshot_lease};
@@ -28,6 +28,9 @@ pub fn admit_statement(has_old_snapshot: impl Fn() -> bool) {
     check_login_input();
     if release::refuses_new_snapshots() && is_admitted() && !has_failed_transaction() && !has_old_snapshot() {
         release::refuse_statement();
+    }
+    if (!is_admitted() || follows_internal_commit()) && !has_failed_transaction() {
+        crate::replica::admission::renew_routes();
     }
     enforce_read_only();
     check_route();

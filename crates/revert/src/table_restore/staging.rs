@@ -25,7 +25,7 @@ END $$";
 
 /// Each attempt has its own, so the sessions of an earlier one cannot add rows to its tables.
 pub fn generate_schema_prefix() -> String {
-    format!("branchline_restore_{:016x}_", rand::random::<u64>())
+    format!("{}{:016x}_", branchline_compute_shared::STAGING_SCHEMA_PREFIX, rand::random::<u64>())
 }
 
 pub struct StagingGuard(Arc<Client>);

@@ -19,7 +19,7 @@ use super::paths::{self, DataPath};
 use super::{CallResult, slot_files, wal, wal_directory};
 use crate::lease::check_lease;
 use crate::postgres::{borrow_text, find_client_socket, read_global, sys};
-use crate::replica::admission::{admit_input, publish_replay_progress};
+use crate::replica::admission::{admit_input, expire_read_index, publish_replay_progress};
 use crate::server::{find_server, get_server};
 use crate::socket_loan::{observe_wait_set, use_borrower};
 use crate::{early_release, pipeline};
@@ -97,6 +97,16 @@ fn transfer_at_cursor(file: BorrowedFd, transfer: impl FnOnce(u64) -> CallResult
     Ok(byte_count)
 }
 
+/// Must precede a change of the file `path`.
+unsafe fn announce_file_change(path: *const c_char) -> CallResult<()> {
+    // SAFETY: the caller passes null or a C string.
+    let is_internal = unsafe {
+        parse_data_path(path).is_some()
+            || [&b"/dev/"[..], b"/proc/"].iter().any(|root| borrow_text(path).starts_with(root))
+    };
+    if is_internal || crate::session_state::announce_external_effect() { Ok(()) } else { Err(Errno::TIMEDOUT.into()) }
+}
+
 /// A WAL write that the shim cannot capture must not succeed.
 fn refuse_wal_write() -> c_long {
     convert_result(Err(Errno::OPNOTSUPP.into()))
@@ -142,6 +152,10 @@ export_functions! {
             let text = "this file does_not_match_its_checksum\n";
             return libc::fmemopen(text.as_ptr().cast_mut().cast(), text.len(), mode);
         }
+        let is_writing = borrow_text(mode).iter().any(|letter| b"wa+".contains(letter));
+        if is_writing && continue_call(announce_file_change(path), || 0) < 0 {
+            return ptr::null_mut();
+        }
         crate::allowed_extensions::open_stream(path, mode) as c_long
     }
     // `open` is variadic, and the supported ABIs pass its mode like a third parameter.
@@ -152,7 +166,9 @@ export_functions! {
                 convert_result(file.map(|file| file.into_raw_fd() as usize))
             }
             None => {
-                let descriptor = syscall(libc::SYS_openat, AT_FDCWD, path, flags, mode);
+                let is_writing = flags & (libc::O_ACCMODE | libc::O_CREAT) != libc::O_RDONLY;
+                let announcement = if is_writing { announce_file_change(path) } else { Ok(()) };
+                let descriptor = continue_call(announcement, || syscall(libc::SYS_openat, AT_FDCWD, path, flags, mode));
                 remove_descriptor(descriptor as c_int);
                 descriptor
             }
@@ -343,13 +359,13 @@ export_functions! {
         if crate::statement_statistics::must_keep_file(path) {
             return 0;
         }
-        let preparation = parse_data_path(path).map_or(Ok(()), paths::prepare_removal);
+        let preparation = parse_data_path(path).map_or_else(|| announce_file_change(path), paths::prepare_removal);
         continue_call(preparation, || shrink_file(path, 0, || syscall(libc::SYS_unlinkat, AT_FDCWD, path, 0)))
     }
 
     fn [rename] (source: *const c_char, target: *const c_char) -> c_int {
         let data_paths = parse_data_path(source).zip(parse_data_path(target));
-        let preparation = data_paths.map_or(Ok(()), |(source, target)| paths::log_replacement(source, target));
+        let preparation = data_paths.map_or_else(|| announce_file_change(target), |(source, target)| paths::log_replacement(source, target));
         continue_call(preparation, || syscall(libc::SYS_renameat2, AT_FDCWD, source, AT_FDCWD, target, 0))
     }
 
@@ -406,6 +422,7 @@ export_functions! {
 
     fn [epoll_wait] (descriptor: c_int, events: *mut c_void, max_count: c_int, timeout: c_int) -> c_int {
         publish_replay_progress();
+        expire_read_index();
         let timeout = wal_directory::limit_wait_timeout(timeout);
         let no_mask = ptr::null::<c_void>();
         if pipeline::replace_standby_wait(crate::early_release::try_early_commit) {
@@ -424,6 +441,7 @@ export_functions! {
     }
 
     fn [send] (socket: c_int, buffer: *const c_void, count: usize, flags: c_int) -> isize {
+        expire_read_index();
         if find_client_socket() == Some(socket) {
             let bytes = slice::from_raw_parts(buffer.cast(), count);
             convert_result(early_release::send_when_durable(socket, bytes, send_to_client).map_err(Into::into))

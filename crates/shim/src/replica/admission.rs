@@ -2,6 +2,9 @@
 //!
 //! The wait is in `recv`, because the snapshot and parse analysis precede every statement hook. Replay sends its cache
 //! invalidations before it advances, so the same wait covers catalogs and cached plans.
+//!
+//! A later snapshot of the request needs a new read index once anything can have revealed that time has passed: the end of
+//! a statement or a transaction, a sleep, a message or the clock. Until then, the execution equals one that took no time.
 
 #![allow(unsafe_code)]
 
@@ -20,12 +23,17 @@ use crate::server::{find_server, get_server};
 const MOVE_TIMEOUT: Duration = Duration::from_secs(1);
 /// Long enough for a failover.
 const ADMISSION_TIMEOUT: Duration = Duration::from_secs(10);
+/// A round trip for each row's call of a volatile function would multiply a report's duration. It would also hold the scan's
+/// pin across replay, which then cancels the report.
+const MAX_READ_INDEX_AGE: Duration = Duration::from_millis(10);
 
 thread_local! {
     /// This process has a client's startup packet, and began its login on a replica.
     static IS_REPLICA_SESSION: Cell<bool> = const { Cell::new(false) };
     /// This many of the client socket's unread bytes had arrived before the last admitted round was joined.
     static ADMITTED_BYTE_COUNT: Cell<u64> = const { Cell::new(0) };
+    /// The end of the last wait, unless its read index has expired.
+    static ADMISSION_TIME: Cell<Option<Instant>> = const { Cell::new(None) };
 }
 
 /// Runs after a client's startup packet, before any catalog is read. Cancel requests and probes have ended by then.
@@ -37,7 +45,8 @@ pub fn begin_login() {
         raise_error(sys::FATAL, FEATURE_NOT_SUPPORTED, "a read replica accepts no replication connection".to_owned());
     }
     IS_REPLICA_SESSION.set(true);
-    wait_for_read_index();
+    crate::session_state::clear_announcement_flag();
+    hold_back_input();
 }
 
 /// Runs after `byte_count` bytes were received for `socket`. With `has_loan`, they can come from another socket.
@@ -50,14 +59,52 @@ pub fn admit_input(socket: c_int, byte_count: u64, has_loan: bool) {
     super::indexes::request_invalidations();
     let admitted_count = ADMITTED_BYTE_COUNT.take();
     if has_loan {
-        wait_for_read_index();
-    } else if byte_count <= admitted_count {
+        hold_back_input();
+    } else if byte_count <= admitted_count && ADMISSION_TIME.get().is_some() {
         ADMITTED_BYTE_COUNT.set(admitted_count - byte_count);
     } else {
         // SAFETY: PostgreSQL never closes the socket.
         let unread_count = rustix::io::ioctl_fionread(unsafe { BorrowedFd::borrow_raw(socket) }).unwrap_or(0);
-        wait_for_read_index();
+        hold_back_input();
         ADMITTED_BYTE_COUNT.set(unread_count);
+    }
+}
+
+fn hold_back_input() {
+    keep_cancellation_during(wait_for_read_index);
+}
+
+pub fn expire_read_index() {
+    ADMISSION_TIME.set(None);
+}
+
+fn serves_replica_client() -> bool {
+    (IS_REPLICA_SESSION.get() || read_global!(ParallelWorkerNumber) >= 0)
+        && find_server().is_some_and(|server| server.is_replica())
+        && !read_global!(proc_exit_inprogress)
+}
+
+/// Tells whether a new snapshot must follow `renew_read_index`.
+pub fn needs_read_index() -> bool {
+    serves_replica_client() && ADMISSION_TIME.get().is_none_or(|time| time.elapsed() >= MAX_READ_INDEX_AGE)
+}
+
+/// Waits inside a request. The caller can raise an error, and take a lock.
+pub fn renew_read_index() {
+    wait_for_read_index();
+    // SAFETY: a lock's acquisition does the same. A transaction that has its locks would otherwise keep its cached plans.
+    unsafe {
+        if sys::IsTransactionState() {
+            sys::AcceptInvalidationMessages();
+        }
+    }
+}
+
+/// Runs before a transaction's route is checked, because the routes arrive with a read index. It covers the transactions
+/// that `later_snapshots` does not precede, such as one that is pipelined behind an error.
+pub fn renew_routes() {
+    if serves_replica_client() && read_global!(ParallelWorkerNumber) < 0 && ADMISSION_TIME.get().is_none() {
+        wait_for_read_index();
     }
 }
 
@@ -77,9 +124,8 @@ fn wait_for_read_index() {
         }
         !server.is_replica()
     };
-    keep_cancellation_during(|| {
-        server.get_read_rounds().wait_for_admission(round, check_wait);
-    });
+    server.get_read_rounds().wait_for_admission(round, check_wait);
+    ADMISSION_TIME.set(Some(Instant::now()));
 }
 
 /// Tells whether a gateway can send everything since the last `ReadyForQuery` to another server.

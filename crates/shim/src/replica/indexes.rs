@@ -6,25 +6,36 @@
 
 #![allow(unsafe_code)]
 
+use std::cell::Cell;
 use std::ffi::{c_char, c_int, c_void};
 use std::sync::OnceLock;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 
-use crate::errors::{INDEX_CONFLICT, SERIALIZATION_FAILURE, raise_error};
-use crate::postgres::read_global;
-use crate::postgres::sys::{self, FormData_pg_index, List, PlanState, RelOptInfo, SnapshotData};
+use crate::catalog_scan::{locate_columns, scan_catalog, sees_insertion};
+use crate::errors::{INDEX_CONFLICT, INTERNAL_ERROR, SERIALIZATION_FAILURE, raise_error};
+use crate::postgres::sys::{self, ErrorData, FormData_pg_index, List, PlanState, RelOptInfo, SnapshotData};
+use crate::postgres::{allocate_text, borrow_text};
 use crate::server::get_server;
 
 static NEXT_HOOKS: OnceLock<(sys::planner_hook_type, sys::get_relation_info_hook_type)> = OnceLock::new();
 /// A plan of this transaction lacks an index that later snapshots can use.
 static HAS_OMITTED_INDEX: AtomicBool = AtomicBool::new(false);
 
+/// The steps of a query that open indexes.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Step {
+    Planning,
+    StartingExecutor,
+}
+
+thread_local!(static CURRENT_STEP: Cell<Option<Step>> = const { Cell::new(None) });
+
 struct IndexState {
     is_valid: bool,
     /// Writers maintain it.
     is_ready: bool,
-    /// The snapshot sees the transaction that gave it this state.
+    /// The snapshot sees the transaction that gave it this state, or an earlier state that was valid too.
     is_visible: bool,
 }
 
@@ -50,18 +61,57 @@ unsafe fn read_index_state(index: sys::Oid, snapshot: *mut SnapshotData) -> Opti
         if row.is_null() {
             return None;
         }
-        let header = row.byte_add(sys::TUPLE_HEADER_POINTER_OFFSET).cast::<*mut u8>().read();
-        let columns = header.add(header.add(sys::HEADER_LENGTH_OFFSET).read().into()).cast();
-        let flags = sys::HeapTupleHeaderData::t_infomask.read_value(header.cast());
-        let xmin = header.add(sys::XMIN_OFFSET).cast::<sys::TransactionId>().read();
-        let state = IndexState {
-            is_valid: FormData_pg_index::indisvalid.read_value(columns),
-            is_ready: FormData_pg_index::indisready.read_value(columns),
-            is_visible: flags & sys::HEAP_XMIN_FROZEN == sys::HEAP_XMIN_FROZEN
-                || !sys::XidInMVCCSnapshot(xmin, snapshot),
+        let mut state = IndexState {
+            is_valid: FormData_pg_index::indisvalid.read_value(locate_columns(row)),
+            is_ready: FormData_pg_index::indisready.read_value(locate_columns(row)),
+            is_visible: sees_insertion(snapshot, row),
         };
         sys::ReleaseSysCache(row);
+        // Commands such as `CLUSTER ON` change only other columns.
+        if state.is_valid && !state.is_visible {
+            let conditions = [(sys::Anum_pg_index_indexrelid, index)];
+            scan_catalog(sys::IndexRelationId, sys::IndexRelidIndexId, snapshot, &conditions, |row| {
+                state.is_visible = FormData_pg_index::indisvalid.read_value(locate_columns(row));
+            });
+        }
         Some(state)
+    }
+}
+
+pub fn run_step<T>(step: Step, run: impl FnOnce() -> T) -> T {
+    let outer_step = CURRENT_STEP.replace(Some(step));
+    let result = run();
+    CURRENT_STEP.set(outer_step);
+    result
+}
+
+pub fn is_planning() -> bool {
+    CURRENT_STEP.get() == Some(Step::Planning)
+}
+
+/// Runs when a transaction or a subtransaction aborts.
+pub fn abandon_step() {
+    CURRENT_STEP.set(None);
+}
+
+/// A query locks an index only after it has found it in a cached list or plan. Replay can drop it in between, because a
+/// concurrent drop has waited only for the primary's readers of the table.
+///
+/// # Safety
+/// `report` is PostgreSQL's current report.
+pub unsafe fn amend_report(report: *mut ErrorData) {
+    // SAFETY: PostgreSQL has switched to the memory context of the report's strings.
+    unsafe {
+        let message = ErrorData::message.read_value(report);
+        if CURRENT_STEP.get().is_some()
+            && get_server().is_replica()
+            && ErrorData::sqlerrcode.read_value(report) == INTERNAL_ERROR.0
+            && borrow_text(message).starts_with(b"could not open relation with OID")
+        {
+            ErrorData::sqlerrcode.write_value(report, SERIALIZATION_FAILURE.0);
+            ErrorData::detail.write_value(report, message);
+            ErrorData::message.write_value(report, allocate_text(INDEX_CONFLICT));
+        }
     }
 }
 
@@ -83,7 +133,7 @@ unsafe extern "C" fn plan_query(
         let (name, value) = (c"enable_indexonlyscan".as_ptr(), c"off".as_ptr());
         let (context, source) = (sys::PGC_USERSET, sys::PGC_S_SESSION);
         sys::set_config_option(name, value, context, source, sys::GUC_ACTION_SAVE, true, sys::ERROR, false);
-        let plan = next_hook(query, text, cursor_options, parameters);
+        let plan = run_step(Step::Planning, || next_hook(query, text, cursor_options, parameters));
         sys::AtEOXact_GUC(true, nesting_level);
         plan
     }
@@ -126,19 +176,13 @@ pub fn request_invalidations() {
 }
 
 /// # Safety
-/// The executor has started `query`.
-pub unsafe fn check_indexes(query: *mut sys::QueryDesc) {
-    // A worker has the plan and the snapshot that its leader has checked.
-    if get_server().is_replica() && read_global!(ParallelWorkerNumber) < 0 {
-        // SAFETY: the query is live. Writers stop maintaining an index only after the commit that tells them, and replay has
-        // sent that commit's invalidations before a snapshot can see their rows.
-        unsafe {
-            let snapshot = query.byte_add(sys::QUERY_SNAPSHOT_OFFSET).cast::<*mut c_void>().read();
-            if !snapshot.is_null() {
-                sys::AcceptInvalidationMessages();
-                check_node(sys::QueryDesc::planstate.read_value(query), snapshot);
-            }
-        }
+/// The executor has started `query`, which has `snapshot`.
+pub unsafe fn check_indexes(query: *mut sys::QueryDesc, snapshot: *mut SnapshotData) {
+    // SAFETY: the query is live. Writers stop maintaining an index only after the commit that tells them, and replay has
+    // sent that commit's invalidations before a snapshot can see their rows.
+    unsafe {
+        sys::AcceptInvalidationMessages();
+        check_node(sys::QueryDesc::planstate.read_value(query), snapshot.cast());
     }
 }
 
@@ -162,6 +206,9 @@ unsafe extern "C" fn check_node(node: *mut PlanState, snapshot: *mut c_void) -> 
 }
 
 pub fn handle_transaction_event(event: sys::XactEvent) {
+    if event == sys::XACT_EVENT_ABORT {
+        abandon_step();
+    }
     if matches!(event, sys::XACT_EVENT_COMMIT | sys::XACT_EVENT_ABORT) && HAS_OMITTED_INDEX.swap(false, Relaxed) {
         // SAFETY: it only marks the cached plans as invalid, as an invalidation does.
         unsafe { sys::ResetPlanCache() };

@@ -6,6 +6,7 @@ use std::ffi::c_void;
 
 use branchline_types::Result;
 
+use super::tables::check_table;
 use crate::errors::{FEATURE_NOT_SUPPORTED, OBJECT_NOT_IN_PREREQUISITE_STATE, READ_ONLY_SQL_TRANSACTION, raise_error};
 use crate::interception::builtins::intercept_builtins;
 use crate::interception::{Call, Interception, define_interceptions};
@@ -31,6 +32,8 @@ pub fn install_hooks() -> Result<()> {
         setting.byte_add(sys::BOOLEAN_CHECK_HOOK_OFFSET).cast::<sys::GucBoolCheckHook>().write(Some(check_access_mode));
     }
     super::indexes::install_hooks();
+    super::later_snapshots::install_hooks()?;
+    crate::session_state::map_announcement_flags()?;
     intercept_builtins(BUILTINS)?;
     intercept_builtins(super::sizes::BUILTINS)
 }
@@ -69,18 +72,27 @@ fn read_sequence(call: Call) -> usize {
 }
 
 /// # Safety
-/// `plan` is about to be executed.
-pub unsafe fn check_plan(plan: *mut sys::PlannedStmt) {
+/// The executor has started `query`.
+pub unsafe fn check_query(query: *mut sys::QueryDesc) {
     if !get_server().is_replica() {
         return;
     }
-    // SAFETY: the range table is null, or a list of pointers to its entries.
+    // SAFETY: the query is live. Its range table is null, or a list of pointers to its entries.
     unsafe {
-        let list = sys::PlannedStmt::rtable.read_value(plan);
+        let snapshot = query.byte_add(sys::QUERY_SNAPSHOT_OFFSET).cast::<*mut sys::SnapshotData>().read();
+        // A worker's outermost query has the plan and the snapshot that its leader has checked.
+        let is_from_leader = read_global!(ParallelWorkerNumber) >= 0 && read_global!(error_context_stack).is_null();
+        let is_checked = snapshot.is_null() || is_from_leader;
+        if !is_checked {
+            super::indexes::check_indexes(query, snapshot);
+        }
+        let list = sys::PlannedStmt::rtable.read_value(sys::QueryDesc::plannedstmt.read_value(query));
         for index in 0..if list.is_null() { 0 } else { sys::List::length.read_value(list) as usize } {
             let entry = *sys::List::elements.read_value(list).cast::<*mut sys::RangeTblEntry>().add(index);
-            if sys::RangeTblEntry::relkind.read_value(entry) as u8 == b'S' {
-                refuse_action(SEQUENCE_READ);
+            match sys::RangeTblEntry::relkind.read_value(entry) as u8 {
+                b'S' => refuse_action(SEQUENCE_READ),
+                kind if !is_checked => check_table(sys::RangeTblEntry::relid.read_value(entry), kind, snapshot),
+                _ => {}
             }
         }
     }
@@ -101,9 +113,15 @@ pub unsafe fn check_utility_statement(statement: *mut sys::Node) {
             refuse_action("use a file or a program while the gateway is unreachable,");
         }
         let name = sys::CopyStmt::relation.read_value(statement.cast());
-        let find_table = || sys::RangeVarGetRelidExtended(name, sys::AccessShareLock, 0, None, std::ptr::null_mut());
-        if !name.is_null() && sys::get_rel_persistence(find_table()) as u8 == b'u' {
+        if name.is_null() {
+            return;
+        }
+        let table = sys::RangeVarGetRelidExtended(name, sys::AccessShareLock, 0, None, std::ptr::null_mut());
+        if sys::get_rel_persistence(table) as u8 == b'u' {
             refuse_action("access an unlogged table");
+        }
+        if sys::ActiveSnapshotSet() {
+            check_table(table, sys::get_rel_relkind(table) as u8, sys::GetActiveSnapshot());
         }
     }
 }

@@ -11,16 +11,15 @@ use branchline_session_protocol::{
     REPORT_TAG, RESTORE_QUERY, encode_forced_rollback_error, encode_message,
 };
 
-use super::{collect_changes, cursors, is_running_query, statements, type_names};
+use super::{collect_changes, cursors, external_effects, is_running_query, statements, type_names};
 use crate::errors::{ADMIN_SHUTDOWN, SERIALIZATION_FAILURE, has_field, raise_error};
 use crate::outcome;
 use crate::postgres::read_global;
 use crate::postgres::sys::{self, PQcommMethods};
-use crate::reply_filter::{ERROR_RESPONSE, READY_FOR_QUERY, replace_put_message};
+use crate::reply_filter::{COMMAND_COMPLETE, ERROR_RESPONSE, NOTICE_RESPONSE, READY_FOR_QUERY, replace_put_message};
 
 const PARSE_COMPLETE: u8 = b'1';
 const CLOSE_COMPLETE: u8 = b'3';
-const COMMAND_COMPLETE: u8 = b'C';
 const PARAMETER_STATUS: u8 = b'S';
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -42,6 +41,7 @@ pub fn is_intercepted() -> bool {
 
 pub fn intercept_messages() {
     NEXT_METHOD.get_or_init(|| replace_put_message(Some(put_message)));
+    external_effects::require_announcement();
 }
 
 /// [`REPORT_TAG`] says what it means.
@@ -83,6 +83,7 @@ unsafe extern "C" fn put_message(tag: c_char, body: *const c_char, length: usize
             STATE.set(OutputState::Normal)
         }
         ERROR_RESPONSE => return send_error(body),
+        NOTICE_RESPONSE if external_effects::serve_worker_request(body) => return 0,
         READY_FOR_QUERY => send_report(body),
         _ => {}
     }
