@@ -23,8 +23,9 @@ from reproductions.harness import (
 )
 from reproductions.healing.links import ReplicatedDatabase
 from reproductions.support.databases import CLUSTER_FLAGS
+from reproductions.support.extensions import compile_library
 from reproductions.support.sessions import Database
-from reproductions.support.stock import STOCK_PASSWORD, StockServer
+from reproductions.support.stock import STOCK_PASSWORD, StockServer, create_shared_directory
 
 PTRACE_SEIZE = 0x4206
 IS_SLEEPING = "SELECT pid FROM pg_stat_activity WHERE wait_event = 'PgSleep'"
@@ -127,6 +128,64 @@ def check_request_with_external_effect_is_not_repeated_after_replica_crash(conte
     kill_processes([backend.parent(), *backend.parent().children()])
     result = request.result(60)
     assert_equal(f"remote rows after one request with {result=}", run_query(remote.uri, "TABLE payments"), [(1,)])
+
+
+def assert_one_effect_after_crash(context, database, uri, expression, count_effects, settings="SELECT"):
+    """Kill the server of a request once its expression has had an effect."""
+    cluster, connection = database.cluster, context.open_connection(uri)
+    run_statement(connection, settings)
+    [(pid,)] = run_statement(connection, "SELECT pg_backend_pid()")
+    (backend,) = [item for item in cluster.list_processes(*cluster.list_nodes("compute-agent")) if item.pid == pid]
+    request = start_thread(try_statement, connection, f"SELECT {expression}, pg_sleep(5)")
+    require_condition(wait_until(count_effects, 30), f"no effect; {request}")
+    kill_processes([backend.parent(), *backend.parent().children()])
+    result = request.result(60)
+    assert_equal(f"effects of one request with {result=}", count_effects(), 1)
+
+
+def assert_one_line_after_crash(context, c_statement):
+    """c_statement appends a line to the file PATH."""
+    database, uri = start_database(context, 2 if context.should_inject_fault else 0)
+    path = create_shared_directory(context) / "lines"
+    source = f"""#include "postgres.h"\n#include "fmgr.h"\n#include <fcntl.h>\n#include <unistd.h>\n#define PATH "{path}"
+        PG_MODULE_MAGIC; PG_FUNCTION_INFO_V1(append_line);
+        Datum append_line(PG_FUNCTION_ARGS) {{ {c_statement}; PG_RETURN_INT32(0); }}"""
+    library = compile_library(context, source)
+    run_query(
+        database.writes_uri,
+        f"CREATE FUNCTION append_line() RETURNS int LANGUAGE c AS '{library}'",
+    )
+
+    def count_lines():
+        return len(path.read_text().splitlines()) if path.exists() else 0
+
+    assert_one_effect_after_crash(context, database, uri, "append_line()", count_lines)
+
+
+@define_case(timeout_seconds=120)
+def check_request_that_wrote_a_file_is_not_repeated_after_replica_crash(context):
+    """Trigger: the request's replica crashes after a function has written. Control: the primary serves it and crashes."""
+    assert_one_line_after_crash(context, 'write(open(PATH, O_WRONLY | O_APPEND | O_CREAT, 0644), "1\\n", 2)')
+
+
+@define_case(timeout_seconds=120)
+def check_request_that_ran_a_program_is_not_repeated_after_replica_crash(context):
+    """Trigger: the request's replica crashes after a function's program. Control: the primary serves it and crashes."""
+    assert_one_line_after_crash(context, 'system("echo 1 >> " PATH)')
+
+
+@define_case(timeout_seconds=120)
+def check_request_whose_worker_connected_is_not_repeated_after_replica_crash(context):
+    """Trigger: the replica crashes after a parallel worker's `dblink_exec`. Control: the primary serves it and crashes."""
+    database, uri = start_database(context, 2 if context.should_inject_fault else 0)
+    remote = start_remote_server(context)
+    run_query(database.writes_uri, "CREATE EXTENSION dblink", "ALTER FUNCTION dblink_exec(text, text) PARALLEL SAFE")
+    expression = f"dblink_exec('{remote.uri}', 'INSERT INTO payments VALUES (1)')"
+
+    def count_rows():
+        return len(run_query(remote.uri, "TABLE payments"))
+
+    assert_one_effect_after_crash(context, database, uri, expression, count_rows, "SET debug_parallel_query = on")
 
 
 def kill_with_delayed_notification(process, delay_seconds):

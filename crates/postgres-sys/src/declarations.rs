@@ -343,6 +343,9 @@ declare_postgres_interface! {
         XACT_FLAGS_ACQUIREDACCESSEXCLUSIVELOCK: c_int;
         XACT_READ_COMMITTED: c_int;
         XACT_REPEATABLE_READ: c_int;
+        XLOG_CHECKPOINT_SHUTDOWN: u8;
+        XLOG_END_OF_RECOVERY: u8;
+        XLR_RMGR_INFO_MASK: u8;
         XLOG_MARK_UNIMPORTANT: u8;
         XLOG_NOOP: u8;
         XLTW_None: XLTW_Oper;
@@ -392,6 +395,7 @@ declare_postgres_interface! {
         LOCATOR_SIZE = "sizeof(RelFileLocator)";
         LOCK_COUNT_OFFSET = "offsetof(LOCALLOCK, nLocks)";
         LOCK_OWNERS_OFFSET = "offsetof(LOCALLOCK, lockOwners) + offsetof(LOCALLOCKOWNER, owner)";
+        NEXT_XID_OFFSET = "offsetof(TransamVariablesData, nextXid)";
         NONDEFAULT_LINK_OFFSET = "offsetof(struct config_generic, nondef_link)";
         NOTIFY_QUEUE_LOCK_INDEX = "(LWLockPadded *) NotifyQueueLock - MainLWLockArray";
         PLAN_LINK_OFFSET = "offsetof(CachedPlanSource, node)";
@@ -406,6 +410,7 @@ declare_postgres_interface! {
         QUERY_SNAPSHOT_OFFSET = "offsetof(QueryDesc, snapshot)";
         READ_STATE_SIZE = "sizeof(BTReadPageState)";
         RECENT_BUFFER_OFFSET = "offsetof(PrefetchBufferResult, recent_buffer)";
+        RECORD_INFO_OFFSET = "offsetof(DecodedXLogRecord, header.xl_info)";
         RELATION_ACCESS_METHOD_OFFSET = "offsetof(RelationData, rd_tableam)";
         RELATION_IS_TEMPORARY_OFFSET = "offsetof(RelationData, rd_islocaltemp)";
         RELATION_NEW_FILE_METHOD_OFFSET = "offsetof(TableAmRoutine, relation_set_new_filelocator)";
@@ -494,6 +499,7 @@ declare_postgres_interface! {
         }
         CopyStmt { relation: *mut RangeVar, is_from: bool, is_program: bool, filename: *mut c_char }
         CreateTableSpaceStmt { location: *mut c_char }
+        DecodedXLogRecord {}
         DestReceiver {}
         EState { es_processed: u64, es_opened_result_relations: *mut List, es_tuple_routing_result_relations: *mut List }
         ErrorContextCallback {}
@@ -510,6 +516,7 @@ declare_postgres_interface! {
             indisready: bool
         }
         FormData_pg_inherits { inhdetachpending: bool }
+        FormData_pg_proc { provolatile: c_char }
         FunctionCallInfoBaseData { flinfo: *mut FmgrInfo, context: *mut Node, resultinfo: *mut Node, nargs: short }
         GucStack {}
         HASHCTL { keysize: usize, entrysize: usize }
@@ -601,7 +608,7 @@ declare_postgres_interface! {
         ResultRelInfo { ri_RelationDesc: *mut RelationData }
         ResourceOwnerData {}
         ReturnSetInfo { econtext: *mut ExprContext, isDone: ExprDoneCond }
-        RmgrData { rm_name: *const c_char }
+        RmgrData { rm_name: *const c_char, rm_redo: RedoMethod }
         RunningTransactionsData {
             xcnt: c_int, subxcnt: c_int, subxid_status: c_uint, nextXid: TransactionId, oldestRunningXid: TransactionId,
             xids: *mut TransactionId
@@ -611,7 +618,7 @@ declare_postgres_interface! {
         SPIParseOpenOptions { read_only: bool }
         ScanKeyData {}
         SharedInvalidationMessage {}
-        SnapshotData {}
+        SnapshotData { subxip: *mut TransactionId, subxcnt: c_int, suboverflowed: bool, takenDuringRecovery: bool }
         SockAddr { salen: u32 }
         StringInfoData { data: *mut c_char, len: c_int }
         SysScanDescData {}
@@ -628,6 +635,7 @@ declare_postgres_interface! {
         TypeCacheEntry { type_id: Oid, btree_opf: Oid, hash_opf: Oid }
         VariableSetStmt { kind: VariableSetKind, name: *mut c_char, args: *mut List }
         WalUsage { wal_bytes: u64 }
+        XLogReaderState { record: *mut DecodedXLogRecord }
         config_generic {
             name: *const c_char, flags: c_int, source: GucSource, reset_source: GucSource, vartype: c_uint,
             scontext: GucContext, srole: Oid, stack: *mut GucStack
@@ -662,6 +670,7 @@ declare_postgres_interface! {
         fn RangeVarGetRelidCallback(
             name: *const RangeVar, relation: Oid, previous_relation: Oid, argument: *mut c_void
         );
+        fn RedoMethod(reader: *mut XLogReaderState);
         fn ResourceReleaseCallback(
             phase: ResourceReleasePhase, is_commit: bool, is_top_level: bool, argument: *mut c_void
         );
@@ -891,6 +900,7 @@ declare_postgres_interface! {
         fn MemoryContextSetParent(context: *mut MemoryContextData, parent: *mut MemoryContextData);
         fn NewGUCNestLevel() -> c_int;
         fn PrefetchBuffer(relation: *mut RelationData, fork: ForkNumber, block: BlockNumber) -> PrefetchBufferResult;
+        fn PrescanPreparedTransactions(xids: *mut *mut TransactionId, xid_count: *mut c_int) -> TransactionId;
         fn ProcArraySetReplicationSlotXmin(xmin: TransactionId, catalog_xmin: TransactionId, is_locked: bool);
         fn ProcessInterrupts();
         fn ProcessNotifyInterrupt(must_flush: bool);
@@ -948,8 +958,11 @@ declare_postgres_interface! {
         fn SetParallelStartTimestamps(transaction_time: TimestampTz, statement_time: TimestampTz);
         fn SetUserIdAndSecContext(role: Oid, flags: c_int);
         fn ShmemInitStruct(name: *const c_char, size: usize, exists: *mut bool) -> *mut c_void;
+        fn StandbyRecoverPreparedTransactions();
+        fn StandbyReleaseLockTree(xid: TransactionId, child_count: c_int, children: *mut TransactionId);
         fn StartTransactionCommand();
         fn StorePreparedStatement(name: *const c_char, source: *mut CachedPlanSource, is_from_sql: bool);
+        fn SubTransGetParent(xid: TransactionId) -> TransactionId;
         fn SyncRepCleanupAtProcExit();
         fn SysCacheGetAttr(cache: c_int, row: *mut HeapTupleData, column: AttrNumber, is_null: *mut bool) -> Datum;
         fn SysCacheGetAttrNotNull(cache: c_int, row: *mut HeapTupleData, column: AttrNumber) -> Datum;

@@ -291,6 +291,9 @@ pub const XACT_EVENT_PRE_PREPARE: XactEvent = 7;
 pub const XACT_FLAGS_ACQUIREDACCESSEXCLUSIVELOCK: c_int = 2;
 pub const XACT_READ_COMMITTED: c_int = 1;
 pub const XACT_REPEATABLE_READ: c_int = 2;
+pub const XLOG_CHECKPOINT_SHUTDOWN: u8 = 0;
+pub const XLOG_END_OF_RECOVERY: u8 = 144;
+pub const XLR_RMGR_INFO_MASK: u8 = 240;
 pub const XLOG_MARK_UNIMPORTANT: u8 = 2;
 pub const XLOG_NOOP: u8 = 32;
 pub const XLTW_None: XLTW_Oper = 0;
@@ -337,6 +340,7 @@ pub const LOCAL_TRANSACTION_OFFSET: usize = 72;
 pub const LOCATOR_SIZE: usize = 12;
 pub const LOCK_COUNT_OFFSET: usize = 40;
 pub const LOCK_OWNERS_OFFSET: usize = 56;
+pub const NEXT_XID_OFFSET: usize = 8;
 pub const NONDEFAULT_LINK_OFFSET: usize = 88;
 pub const NOTIFY_QUEUE_LOCK_INDEX: usize = 27;
 pub const PLAN_LINK_OFFSET: usize = 176;
@@ -351,6 +355,7 @@ pub const PUBLICATION_DESCRIPTION_SIZE: usize = 10;
 pub const QUERY_SNAPSHOT_OFFSET: usize = 24;
 pub const READ_STATE_SIZE: usize = 48;
 pub const RECENT_BUFFER_OFFSET: usize = 0;
+pub const RECORD_INFO_OFFSET: usize = 56;
 pub const RELATION_ACCESS_METHOD_OFFSET: usize = 320;
 pub const RELATION_IS_TEMPORARY_OFFSET: usize = 32;
 pub const RELATION_NEW_FILE_METHOD_OFFSET: usize = 224;
@@ -575,6 +580,10 @@ impl FormData_pg_inherits {
     pub const inhdetachpending: Field<Self, bool> = Field::new(12);
 }
 
+impl FormData_pg_proc {
+    pub const provolatile: Field<Self, c_char> = Field::new(101);
+}
+
 impl FunctionCallInfoBaseData {
     pub const flinfo: Field<Self, *mut FmgrInfo> = Field::new(0);
     pub const context: Field<Self, *mut Node> = Field::new(8);
@@ -791,6 +800,7 @@ impl ReturnSetInfo {
 
 impl RmgrData {
     pub const rm_name: Field<Self, *const c_char> = Field::new(0);
+    pub const rm_redo: Field<Self, RedoMethod> = Field::new(8);
 }
 
 impl RunningTransactionsData {
@@ -808,6 +818,13 @@ impl SPIExecuteOptions {
 
 impl SPIParseOpenOptions {
     pub const read_only: Field<Self, bool> = Field::new(12);
+}
+
+impl SnapshotData {
+    pub const subxip: Field<Self, *mut TransactionId> = Field::new(32);
+    pub const subxcnt: Field<Self, c_int> = Field::new(40);
+    pub const suboverflowed: Field<Self, bool> = Field::new(44);
+    pub const takenDuringRecovery: Field<Self, bool> = Field::new(45);
 }
 
 impl SockAddr {
@@ -868,6 +885,10 @@ impl VariableSetStmt {
 
 impl WalUsage {
     pub const wal_bytes: Field<Self, u64> = Field::new(16);
+}
+
+impl XLogReaderState {
+    pub const record: Field<Self, *mut DecodedXLogRecord> = Field::new(104);
 }
 
 impl config_generic {

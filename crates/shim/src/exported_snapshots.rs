@@ -2,18 +2,24 @@
 //!
 //! PostgreSQL's own name has only a process number and a counter. Servers start alike, so another server of the endpoint, or
 //! the server after a swap, would import an unrelated snapshot of that name.
+//!
+//! PostgreSQL 18.6 exports no running XID of a standby's snapshot whose subtransactions have overflowed. An importer would
+//! take open transactions for aborted, and set hint bits that say so, which a promotion makes permanent. So this module adds
+//! the XIDs to the file. Its format has them only without the overflow flag, which the importer therefore sets afterwards.
 
 #![allow(unsafe_code)]
 
 use std::ffi::c_char;
+use std::io::ErrorKind;
 use std::sync::OnceLock;
 
 use branchline_types::{Error, Result};
 
-use crate::errors::{OBJECT_NOT_IN_PREREQUISITE_STATE, raise_error};
+use crate::errors::{OBJECT_NOT_IN_PREREQUISITE_STATE, describe_storage_error, raise_error};
 use crate::interception::builtins::intercept_builtins;
 use crate::interception::{Call, Interception, define_interceptions};
-use crate::postgres::{allocate_text, borrow_text, sys};
+use crate::postgres::sys::{self, SnapshotData};
+use crate::postgres::{allocate_text, borrow_text};
 use crate::server::get_server;
 
 static BUILTINS: &[Interception] = define_interceptions!(export_snapshot => [pg_export_snapshot]);
@@ -21,6 +27,9 @@ static SUFFIX: OnceLock<String> = OnceLock::new();
 
 /// The number of hyphens in a name of PostgreSQL's, which a WAL sender still exports.
 const STOCK_HYPHEN_COUNT: usize = 2;
+const INCOMPLETE_ENDING: &str = "sof:1\nrec:1\n";
+/// PostgreSQL ignores what follows the field `rec`.
+const REPAIRED_ENDING: &str = "rec:1\nsof:1\n";
 
 /// Runs in the postmaster.
 pub fn install_hooks() -> Result<()> {
@@ -37,10 +46,49 @@ fn get_suffix() -> &'static str {
     SUFFIX.get().expect("the hooks are installed")
 }
 
+fn format_path(stock_name: &[u8]) -> String {
+    format!("pg_snapshots/{}", String::from_utf8_lossy(stock_name))
+}
+
+fn raise_file_error(error: Error) -> ! {
+    let (state, message) = describe_storage_error(sys::ERROR, &error);
+    drop(error);
+    raise_error(sys::ERROR, state, format!("cannot access an exported snapshot: {message}"))
+}
+
+/// No importer knows the name yet.
+fn add_running_xids(stock_name: &[u8], xids: &[sys::TransactionId]) -> Result<()> {
+    let path = format_path(stock_name);
+    if let Some(start) = std::fs::read_to_string(&path)?.strip_suffix(INCOMPLETE_ENDING) {
+        let lines = String::from_iter(xids.iter().map(|xid| format!("sxp:{xid}\n")));
+        std::fs::write(&path, format!("{start}sof:0\nsxcnt:{}\n{lines}{REPAIRED_ENDING}", xids.len()))?;
+    }
+    Ok(())
+}
+
+/// PostgreSQL reports a missing file itself.
+fn has_overflow_flag(stock_name: &[u8]) -> Result<bool> {
+    if !stock_name.iter().all(|byte| byte.is_ascii_hexdigit() || *byte == b'-') || stock_name.is_empty() {
+        return Ok(false);
+    }
+    match std::fs::read_to_string(format_path(stock_name)) {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(false),
+        text => Ok(text?.ends_with(REPAIRED_ENDING)),
+    }
+}
+
 fn export_snapshot(call: Call) -> usize {
     // SAFETY: the function returns a text.
     unsafe {
         let name = sys::text_to_cstring(std::ptr::with_exposed_provenance(call.run_original()));
+        let snapshot = sys::GetActiveSnapshot();
+        if SnapshotData::takenDuringRecovery.read_value(snapshot) {
+            let xids = match SnapshotData::subxcnt.read_value(snapshot) as usize {
+                0 => &[],
+                xid_count => std::slice::from_raw_parts(SnapshotData::subxip.read_value(snapshot), xid_count),
+            };
+            add_running_xids(borrow_text(name), xids).unwrap_or_else(|error| raise_file_error(error));
+        }
         let name = allocate_text(&format!("{}{}", String::from_utf8_lossy(borrow_text(name)), get_suffix()));
         sys::cstring_to_text(name).expose_provenance()
     }
@@ -85,5 +133,21 @@ pub unsafe fn resolve_imported_name(plan: *mut sys::PlannedStmt) -> *mut sys::Pl
             raise_error(sys::ERROR, OBJECT_NOT_IN_PREREQUISITE_STATE, message);
         }
         plan
+    }
+}
+
+/// Runs `run_statement`, and completes the snapshot if that imports one.
+///
+/// # Safety
+/// `plan` is a result of `resolve_imported_name`.
+pub unsafe fn wrap_utility_statement(plan: *mut sys::PlannedStmt, run_statement: impl FnOnce()) {
+    // SAFETY: after an import, the transaction's only snapshot is the imported one.
+    unsafe {
+        let has_overflowed = find_imported_name(plan)
+            .is_some_and(|name| has_overflow_flag(borrow_text(name)).unwrap_or_else(|error| raise_file_error(error)));
+        run_statement();
+        if has_overflowed {
+            SnapshotData::suboverflowed.write_value(sys::GetTransactionSnapshot(), true);
+        }
     }
 }

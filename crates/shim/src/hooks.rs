@@ -168,7 +168,9 @@ unsafe extern "C" fn process_utility(
             early_release::observe_utility_statement(statement);
             token_confinement::replace_superuser();
             token_confinement::disable_event_triggers_in_script();
-            restore_confinement::wrap_utility_statement(command, run_next_hook);
+            exported_snapshots::wrap_utility_statement(plan, || {
+                restore_confinement::wrap_utility_statement(command, run_next_hook)
+            });
             if command == b"SET" {
                 index_prefetch::prefetch_announced_pages();
             }

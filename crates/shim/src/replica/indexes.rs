@@ -129,6 +129,7 @@ unsafe extern "C" fn plan_query(
         if !get_server().is_replica() {
             return next_hook(query, text, cursor_options, parameters);
         }
+        super::restrictions::make_sequence_read_prunable();
         let nesting_level = sys::NewGUCNestLevel();
         let (name, value) = (c"enable_indexonlyscan".as_ptr(), c"off".as_ptr());
         let (context, source) = (sys::PGC_USERSET, sys::PGC_S_SESSION);

@@ -33,6 +33,7 @@ pub fn install_hooks() -> Result<()> {
     }
     super::indexes::install_hooks();
     super::later_snapshots::install_hooks()?;
+    super::orphaned_locks::install_hook();
     crate::session_state::map_announcement_flags()?;
     intercept_builtins(BUILTINS)?;
     intercept_builtins(super::sizes::BUILTINS)
@@ -64,6 +65,19 @@ pub fn refuse_action(action: &str) {
 
 fn describe_replica() -> String {
     format!("a read replica of endpoint \"{}\"", get_endpoint())
+}
+
+/// Runs before each plan. The planner keeps an unused volatile column, so every query of `pg_sequences` would be refused.
+pub fn make_sequence_read_prunable() {
+    // SAFETY: a transaction is open. The row is this process's cached copy, and is pinned until its release.
+    unsafe {
+        let row = sys::SearchSysCache1(sys::PROCOID, sys::F_PG_SEQUENCE_LAST_VALUE as sys::Datum);
+        if !row.is_null() {
+            let columns = crate::catalog_scan::locate_columns::<sys::FormData_pg_proc>(row);
+            sys::FormData_pg_proc::provolatile.write_value(columns.cast_mut(), b's' as _);
+            sys::ReleaseSysCache(row);
+        }
+    }
 }
 
 fn read_sequence(call: Call) -> usize {

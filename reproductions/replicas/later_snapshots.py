@@ -1,0 +1,86 @@
+"""Snapshots that a request takes long after its arrival on a replica."""
+
+import time
+
+from reproductions.endpoints.replicas import CREATE_COUNTER, list_replicas
+from reproductions.harness import (
+    assert_equal,
+    define_case,
+    require_condition,
+    run_query,
+    run_statement,
+    start_thread,
+    wait_until,
+)
+from reproductions.replicas.answers import start_database
+from reproductions.support.nodes import pause_processes
+from reproductions.support.sessions import get_process_title
+from reproductions.support.stock import create_shared_directory
+
+WAIT = "SELECT wait_for_file()"
+READ = "SELECT value FROM counter"
+CREATE_FUNCTIONS = f"""
+CREATE FUNCTION wait_for_file() RETURNS int STABLE LANGUAGE plpgsql AS $$ BEGIN
+    WHILE (pg_stat_file('%s', true)).size IS NULL LOOP PERFORM pg_sleep(0.05); END LOOP; RETURN 0; END $$;
+CREATE FUNCTION read_in_sql(int) RETURNS int LANGUAGE sql AS '{READ}';
+CREATE FUNCTION read_as_owner(int) RETURNS int SECURITY DEFINER LANGUAGE sql AS '{READ}';
+CREATE FUNCTION read_later_in_sql() RETURNS int LANGUAGE sql AS '{WAIT}; {READ}';
+CREATE FUNCTION read_stable() RETURNS int STABLE LANGUAGE sql AS '{READ}';
+CREATE FUNCTION read_in_query(int) RETURNS int LANGUAGE plpgsql AS 'BEGIN RETURN ({READ}); END';
+CREATE FUNCTION read_in_expression(int) RETURNS int LANGUAGE plpgsql AS 'BEGIN RETURN read_stable(); END';
+CREATE FUNCTION read_dynamically(int) RETURNS int LANGUAGE plpgsql AS $$ BEGIN
+    EXECUTE '{READ}' INTO $1; RETURN $1; END $$;
+CREATE FUNCTION read_in_loop(int) RETURNS int LANGUAGE plpgsql AS 'BEGIN FOR $1 IN {READ} LOOP END LOOP; RETURN $1; END'"""
+FUNCTION_NAMES = (
+    "read_in_sql",
+    "read_as_owner",
+    "read_in_query",
+    "read_in_expression",
+    "read_dynamically",
+    "read_in_loop",
+)
+# A tuple is a pipeline.
+REQUESTS = (
+    f"{WAIT}; {READ}",
+    f"{WAIT}; COMMIT; BEGIN ISOLATION LEVEL REPEATABLE READ; {READ}; -- a comment",
+    (WAIT, READ),
+    "SELECT read_later_in_sql()",
+    *(f"SELECT {name}(wait_for_file())" for name in FUNCTION_NAMES),
+)
+
+
+def read_last_value(connection, request):
+    if isinstance(request, str):
+        return int(connection.pgconn.exec_(request.encode()).get_value(0, 0))
+    with connection.pipeline():
+        cursors = [connection.execute(statement) for statement in request]
+    return cursors[-1].fetchone()[0]
+
+
+@define_case(timeout_seconds=120)
+def check_later_snapshots_of_a_request_on_a_replica_are_fresh(context):
+    """Each request reads after a commit that is acknowledged while it runs. Trigger: replay is paused meanwhile."""
+    marker_path = create_shared_directory(context) / "marker"
+    database, uri = start_database(context, 1, CREATE_COUNTER, CREATE_FUNCTIONS % marker_path)
+    connections = [context.open_connection(uri) for _ in REQUESTS]
+    marker_path.touch()
+    for connection, request in zip(connections, REQUESTS, strict=True):
+        # A function's first call also prepares its plans, which must not be the only step that waits.
+        read_last_value(connection, request)
+        run_statement(connection, "ROLLBACK")
+    marker_path.unlink()
+    results = [start_thread(read_last_value, *arguments) for arguments in zip(connections, REQUESTS, strict=True)]
+    count_waiting = "SELECT count(*) FROM pg_stat_activity WHERE wait_event = 'PgSleep'"
+    is_waiting = wait_until(lambda: run_query(uri, count_waiting) == [(len(REQUESTS),)], 30)
+    require_condition(is_waiting, f"not all requests are waiting: {results=}")
+    processes = database.cluster.list_server_processes(list_replicas(database.cluster)[0])
+    startup_processes = [process for process in processes if "startup" in get_process_title(process)]
+    writer = context.open_connection(database.writes_uri)
+    with pause_processes(startup_processes if context.should_inject_fault else []):
+        run_statement(writer, "UPDATE counter SET value = 1")
+        if not context.should_inject_fault:
+            run_query(uri, READ)
+        marker_path.touch()
+        time.sleep(0.5)
+    stale_requests = [request for request, result in zip(REQUESTS, results, strict=True) if result.result(30) != 1]
+    assert_equal("requests that missed the commit", stale_requests, [])
