@@ -19,7 +19,7 @@ A replica plans no index-only scan.
 |Check the leaf's LSN in the B-tree wrapper|It changes at each insertion, and the visibility map is read after the wrapper returns|
 
 A model-run test of this fix got the check's 40001 in 21 of 3,034 single reads, so gateways now repeat it like any other conflict
-(`single_read_survives_concurrent_reindex`, which can still fail with XX000 for an index that was just dropped).
+(`single_read_survives_concurrent_reindex`). [Two more errors](bug-replica-index-errors.md) followed.
 
 **Cost.** Covering indexes save no heap read on a replica. A report that is older than a `REINDEX CONCURRENTLY` has neither index. Each
 execution looks up its indexes in the catalog cache. None of these was measured.

@@ -8,7 +8,7 @@
 
 **Fix.** Each session has one transaction, and all commit together. The job then waits for each snapshot that appeared during
 those commits. Waiting for all older snapshots was rejected, because one long report would delay the repair. The job does not see
-a read replica's snapshots, so one that begins within those milliseconds can still see a part, unless `--jobs` is 1.
+a read replica's snapshots, so [the replica refuses them](bug-replica-table-changes.md).
 
 **Cost.** The copy holds back vacuum while it runs.
 

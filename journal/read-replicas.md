@@ -17,7 +17,7 @@ valid lease. `shim/src/replica/admission.rs` enforces it in `recv`, and once bet
 |---|---|
 |`ExecutorStart`|Too late: the snapshot and parse analysis precede it, and fast-path calls and logins never reach it|
 |The gateway|Misses direct connections and lent sockets, and needs the replay position of every replica|
-|Each snapshot|PostgreSQL has no hook before one. So the promise is for a request, and docs/guarantees.md says so|
+|Each snapshot|PostgreSQL has no hook before one. At first the promise was therefore for a request; [later snapshots](bug-replica-later-snapshots.md) now wait too|
 |`recv`|Chosen. It is below TLS and the protocol, so it needs no knowledge of either|
 
 The first `recv` cannot wait, because cancel requests and probes must work without a primary. The password is read before the next

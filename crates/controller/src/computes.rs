@@ -267,7 +267,8 @@ pub async fn stop_idle_compute(controller: &Controller, compute: &ComputeRecord)
     // A route change seals the log of a previous branch without an assigned server, which would interrupt a clean stop.
     let is_target =
         endpoints.iter().any(|record| record.branch == branch || record.unfenced_branches.contains(&branch));
-    if is_target && !is_database_deleted(controller, branch) {
+    // A retiring replica can have open transactions, which end with the assignment.
+    if (is_target || compute.iterate_replicas().next().is_some()) && !is_database_deleted(controller, branch) {
         return Ok(());
     }
     tracing::info!(%branch, "stopping an idle server");

@@ -17,7 +17,8 @@ use futures::future::OptionFuture;
 use rand::seq::IndexedRandom;
 use tokio::time::{sleep, timeout};
 
-use self::host_paths::{is_ignoring_gateways, start_path_probe};
+use self::host_paths::is_ignoring_gateways;
+pub use self::host_paths::start_path_probe;
 pub use self::storage_comparison::{compare_hosts, find_storage_fault};
 use crate::controller::Controller;
 use crate::liveness::{

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use branchline_metadata::records::{
-    ComputeRecord, ComputeSpec, ComputeState, EventKind, EventRecord, Replica, ReplicaSetRecord,
+    ComputeRecord, ComputeSpec, ComputeState, EventKind, EventRecord, NodeFault, Replica, ReplicaSetRecord,
 };
 use branchline_metadata::{Record, Transaction, Versioned};
 use branchline_types::{BranchId, ComputeId, NodeName, Result};
@@ -85,7 +85,8 @@ impl ReplicaReconciler {
         };
         let earlier_faults = std::mem::take(&mut self.fault_start_times);
         for compute in computes {
-            for replica in compute.iterate_replicas().filter(|replica| has_own_fault(&controller, &compute, replica)) {
+            let has_fault = |replica: &&Replica| has_own_fault(&controller, &self.statuses, &compute, replica);
+            for replica in compute.iterate_replicas().filter(has_fault) {
                 let id = replica.spec.id;
                 self.fault_start_times.insert(id, earlier_faults.get(&id).copied().unwrap_or_else(Instant::now));
             }
@@ -126,14 +127,16 @@ impl ReplicaReconciler {
         let remaining_time = deadline.get_duration_since(controller.clock.get_time());
         let idle_limit = RETIREMENT_TIMEOUT.saturating_sub(remaining_time + MIN_RETIREMENT_DURATION);
         remaining_time.is_zero()
-            || controller.get_liveness(node).is_lost()
+            || (controller.get_liveness(node).is_lost() && !self.statuses.has_answered_gateway(replica.spec.id))
             || (controller.is_reachable(node) && find_start_time(controller, branch, replica).is_none())
             || self.statuses.was_idle_within(replica.spec.id, idle_limit)
     }
 
     fn has_lasting_fault(&self, branch: BranchId, replica: &Replica) -> bool {
         let status = self.controller.compute_statuses.get_record(&(branch, replica.spec.id));
-        let timeout = if status.is_some_and(|status| status.is_faulty()) { FAULT_TIMEOUT } else { START_TIMEOUT };
+        let has_started =
+            status.is_some_and(|status| status.is_faulty() || matches!(status.state, ComputeState::Replica { .. }));
+        let timeout = if has_started { FAULT_TIMEOUT } else { START_TIMEOUT };
         self.fault_start_times.get(&replica.spec.id).is_some_and(|time| time.elapsed() > timeout)
     }
 
@@ -187,12 +190,28 @@ impl ReplicaReconciler {
 }
 
 /// No other host would do better while the primary is down, or has a fault too.
-fn has_own_fault(controller: &Controller, compute: &ComputeRecord, replica: &Replica) -> bool {
+fn has_own_fault(
+    controller: &Controller,
+    statuses: &ReplicaStatuses,
+    compute: &ComputeRecord,
+    replica: &Replica,
+) -> bool {
     let get_status = |spec: &ComputeSpec| controller.compute_statuses.get_record(&(compute.branch, spec.id));
-    get_status(compute.get_primary())
+    let has_no_gateway = |spec: &ComputeSpec| {
+        let node = controller.nodes.get_record(&spec.node);
+        node.is_some_and(|node| node.faults.contains(&NodeFault::UnreachableFromGateways))
+    };
+    let primary = compute.get_primary();
+    let is_cut_off = || {
+        (has_no_gateway(&replica.spec) || statuses.lacks_read_index(replica.spec.id))
+            && controller.is_reachable(&primary.node)
+            && !has_no_gateway(primary)
+    };
+    get_status(primary)
         .is_some_and(|status| matches!(status.state, ComputeState::Running { .. }) && !status.is_faulty())
-        && get_status(&replica.spec)
-            .is_none_or(|status| !matches!(status.state, ComputeState::Replica { .. }) || status.is_faulty())
+        && get_status(&replica.spec).is_none_or(|status| {
+            !matches!(status.state, ComputeState::Replica { .. }) || status.is_faulty() || is_cut_off()
+        })
 }
 
 async fn commit_change(

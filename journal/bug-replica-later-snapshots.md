@@ -1,0 +1,26 @@
+# Later snapshots of one request were stale on a replica
+
+**Found by** a model-run test of network partitions.
+
+**Symptom.** In a `DO` loop with `COMMIT`, up to 117 of 300 transactions missed an acknowledged commit. Behind a partition, a transaction
+began on the branch that its endpoint had left.
+
+**Cause.** Only received bytes waited for a read index, and the routes arrive with one.
+
+**Fix.** `replica/later_snapshots.rs` waits at the last hook before each kind of snapshot: the previous `CommandComplete`, a library's
+call of SPI, and the call and the statements of a volatile SQL function. A new transaction also waits before its route check.
+
+|Option|Why not|
+|---|---|
+|Replace the snapshot in `ExecutorStart`|Parse analysis has run by then, and the hook cannot tell a new snapshot from one that two stable functions must share|
+|Wait after every statement|It doubles each request's latency. The shim instead looks for more text, or more buffered messages|
+|Wait before every snapshot in a function|Functions are volatile by default. A round trip for each row multiplies a report's duration, and keeps the scan's pin across replay, which then cancels it|
+
+So a function's snapshots share a read index until anything can reveal that time has passed, and for at most 10 ms. Such an execution equals
+one that took no time. These options were judged from the source, not built.
+
+**Cost.** Each later statement of a query string or a pipeline waits one round trip, unless its transaction has a fixed snapshot. So does
+each snapshot in a function after a clock read or a sent message. Volatile SQL functions that are not inlined pass the function hook.
+
+**Tests.** `later_snapshots_of_a_request_on_a_replica_are_fresh`, `later_transaction_of_a_request_on_a_replica_is_fresh`,
+`request_on_a_replica_starts_no_transaction_on_the_previous_branch`.

@@ -1,0 +1,14 @@
+# A replica kept the lock of a crashed transaction
+
+**Found by** a model-run test of the replicas.
+
+**Symptom.** After a crash of the primary during `ALTER TABLE`, every read of that table hung on the replica while an older prepared transaction existed.
+
+**Cause.** A crashed transaction has no abort record, and replay releases only the locks below the oldest running XID.
+
+**Fix.** After the record at which another server continues the log, the startup process releases the locks of all XIDs that belong to no prepared
+transaction. Restarting the replica would have ended its sessions.
+
+**Cost.** One lookup for each XID since the oldest prepared transaction, at each restart, swap or failover. Without one, nothing.
+
+**Tests.** `replica_releases_lock_of_crashed_transaction`.
