@@ -3,6 +3,7 @@
 import collections
 import os
 import random
+import re
 import time
 
 import psycopg
@@ -25,7 +26,7 @@ CREATE_TABLES = (
 )
 INDEX_DEFINITIONS = "btree (key, id)", "btree (tags)", "gin (tags)", "hash (key)", "brin (key)"
 SCAN_KINDS = "seqscan", "indexscan", "indexonlyscan", "bitmapscan"
-# Replay can cancel a report, or end its connection.
+# Replay can cancel a report, or end its connection. A reset of that connection can overtake the error.
 CONFLICT_STATES = "40001", "40P01", "57P01"
 
 
@@ -124,9 +125,9 @@ class Reader:
         try:
             self.run_report(connection)
         except psycopg.Error as error:
-            if error.sqlstate not in CONFLICT_STATES:
+            if error.sqlstate not in CONFLICT_STATES and not (error.sqlstate is None and connection.closed):
                 raise
-            self.outcomes.append(error.sqlstate)
+            self.outcomes.append(error.sqlstate or "closed")
             connection.close()
 
 
@@ -147,5 +148,7 @@ def check_random_reports_on_replicas_equal_sequential_scans(context):
     summary = f"seed={SEED} outcomes={dict(collections.Counter(outcomes))}"
     assert_equal(f"wrong results with {summary}", differences[:5], [])
     assert_equal(f"errors other than conflicts with {summary}", readers.failures + writers.failures, [])
+    logs = "".join(path.read_text(errors="replace") for path in (database.cluster.directory / "logs").glob("compute*"))
+    assert_equal("crashes", re.findall("PANIC.*|was terminated by signal (?:6|7|11).*", logs), [])
     require_condition(has_reports, f"too few reports were complete: {summary}")
     return summary
