@@ -12,6 +12,7 @@ use futures::{StreamExt, TryStreamExt};
 use tokio::sync::watch;
 
 use crate::Node;
+use crate::ingest::task::ingest_stopped_branches;
 use crate::shard::{AttachedShard, ShardRole};
 
 const MAX_CONCURRENT_MAP_UPDATES: usize = 32;
@@ -152,6 +153,8 @@ impl Attachments {
                 None => AttachedShard::attach_shard(self.node.clone(), map, shard, ShardRole::Owner),
             })
             .collect();
+        let is_new = |shard: &&Arc<AttachedShard>| old_shards.iter().all(|old| !Arc::ptr_eq(old, shard));
+        tokio::spawn(ingest_stopped_branches(shards.iter().filter(is_new).cloned().collect()));
         let attached = AttachedDatabase { revision: map.revision, min_generation: map.get_min_generation(), shards };
         self.databases.send_modify(|databases| drop(databases.insert(map.database, attached)));
         old_shards.iter().filter(|old| !map.shards.contains(old.get_record())).for_each(|old| old.detach_shard());

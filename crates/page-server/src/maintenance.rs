@@ -20,6 +20,7 @@ const CHECK_INTERVAL: Duration = Duration::from_secs(5);
 const ORPHAN_SCAN_INTERVAL_PER_SHARD: Duration = Duration::from_secs(900);
 /// A scan reads the other shards' manifests, and fails if one of them is replaced at that moment.
 const MAX_ORPHAN_SCAN_ATTEMPTS: u32 = 10;
+const ORPHAN_SCAN_PAUSE: Duration = Duration::from_millis(50);
 const MAX_CONCURRENT_BRANCHES: usize = 8;
 
 /// A fold can take hours, so the orphan scans do not wait for cleanup.
@@ -44,10 +45,20 @@ async fn run_orphan_scans(shard: &AttachedShard) {
     sleep(CHECK_INTERVAL).await;
     loop {
         let guard = shard.node.orphan_scan_lock.lock().await;
-        report_outcome(shard, Box::pin(shard.remove_orphans()).await);
+        report_outcome(shard, Box::pin(scan_branches_slowly(shard)).await);
         drop(guard);
         sleep(compute_scan_interval(shard)).await;
     }
+}
+
+/// Every attachment scans each of its branches, which costs several requests to etcd and the object store.
+async fn scan_branches_slowly(shard: &AttachedShard) -> Result<()> {
+    let mut result = Ok(());
+    for id in shard.list_stored_branches().await? {
+        result = result.and(visit_branches(&shard.node, vec![id], |id| shard.remove_branch_orphans(id)).await);
+        sleep(ORPHAN_SCAN_PAUSE).await;
+    }
+    result
 }
 
 fn compute_scan_interval(shard: &AttachedShard) -> Duration {
@@ -148,18 +159,17 @@ impl AttachedShard {
     }
 
     pub async fn remove_orphans(&self) -> Result<()> {
-        visit_branches(&self.node, self.list_stored_branches().await?, |id| async move {
-            let branch = self.open_branch(id).await?;
-            let mut attempt_count = 1;
-            loop {
-                match branch.store.remove_orphans().await {
-                    Err(error) if error.is_retryable() && attempt_count < MAX_ORPHAN_SCAN_ATTEMPTS => {
-                        attempt_count += 1
-                    }
-                    result => return result.map(drop),
-                }
+        visit_branches(&self.node, self.list_stored_branches().await?, |id| self.remove_branch_orphans(id)).await
+    }
+
+    async fn remove_branch_orphans(&self, id: BranchId) -> Result<()> {
+        let branch = self.open_branch(id).await?;
+        let mut attempt_count = 1;
+        loop {
+            match branch.store.remove_orphans().await {
+                Err(error) if error.is_retryable() && attempt_count < MAX_ORPHAN_SCAN_ATTEMPTS => attempt_count += 1,
+                result => return result.map(drop),
             }
-        })
-        .await
+        }
     }
 }

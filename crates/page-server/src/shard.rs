@@ -76,6 +76,7 @@ pub struct AttachedShard {
 }
 
 impl AttachedShard {
+    /// An owner then needs `ingest_stopped_branches`.
     pub fn attach_shard(node: Arc<Node>, map: &ShardMapRecord, shard: &Shard, role: ShardRole) -> Arc<Self> {
         let database = map.database;
         let filter = map.get_filter(shard);
@@ -105,7 +106,8 @@ impl AttachedShard {
         if role == ShardRole::Replica {
             shard.spawn_task(shard.clone().adopt_manifests());
         } else {
-            shard.node.log.get_logs().list_records(&database).iter().for_each(|log| shard.ensure_ingest(log));
+            let logs = shard.node.log.get_logs().list_records(&database);
+            logs.iter().filter(|log| log.get_open_epoch().is_some()).for_each(|log| shard.ensure_ingest(log));
             shard.spawn_task(maintenance::run_maintenance(shard.clone()));
             shard.spawn_task(shard.clone().receive_damage_reports());
             shard.spawn_task(crate::scrub::run_scrub(shard.clone()));

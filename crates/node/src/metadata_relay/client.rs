@@ -12,6 +12,7 @@ use branchline_types::{Error, Result};
 use futures::{StreamExt, stream};
 use tokio::sync::watch;
 
+use super::admission::Admission;
 use super::controllers::ControllerAddresses;
 use super::route::RouteSelector;
 use super::*;
@@ -21,6 +22,9 @@ struct RelayedStore {
     direct: Metadata,
     rpc: RpcClient,
     relay_address: watch::Sender<Option<String>>,
+    /// Separate, so that a burst of reads delays no transaction. The probes use `direct`, and wait for neither.
+    reads: Admission,
+    transactions: Admission,
 }
 
 /// Starts probing etcd through `direct`, and returns a client that uses a controller while the probes fail.
@@ -32,7 +36,14 @@ pub fn add_metadata_relay(
     data_directory: &Path,
 ) -> Metadata {
     let relay_address = watch::Sender::default();
-    let store = RelayedStore { direct: direct.clone(), rpc: rpc.clone(), relay_address: relay_address.clone() };
+    let (reads, transactions) = Default::default();
+    let store = RelayedStore {
+        direct: direct.clone(),
+        rpc: rpc.clone(),
+        relay_address: relay_address.clone(),
+        reads,
+        transactions,
+    };
     let metadata = Metadata::new(Arc::new(store));
     let mut controllers = ControllerAddresses::default();
     // A controller uses no relay, so requests cannot loop.
@@ -83,11 +94,14 @@ impl RelayedStore {
         call: C,
         read_directly: impl Fn() -> F,
     ) -> Result<C::Response> {
-        loop {
-            if let Some(result) = self.send_once(&call, read_directly()).await {
-                return result;
+        let request = async {
+            loop {
+                if let Some(result) = self.send_once(&call, read_directly()).await {
+                    return result;
+                }
             }
-        }
+        };
+        self.reads.run_request(request).await
     }
 
     async fn open_watch(&self, address: Option<String>, prefix: &str, first_revision: Revision) -> Result<EventStream> {
@@ -126,7 +140,8 @@ impl Store for RelayedStore {
     ) -> Result<Option<Revision>> {
         let call = CommitMetadataTransaction { conditions: conditions.clone(), operations: operations.clone() };
         let direct_request = self.direct.get_store().commit_transaction(conditions, operations);
-        self.send_once(&call, direct_request).await.ok_or_else(build_route_error)?
+        let request = async { self.send_once(&call, direct_request).await.ok_or_else(build_route_error)? };
+        self.transactions.run_request(request).await
     }
 
     /// The stream ends when the route changes.

@@ -2,6 +2,7 @@
 //!
 //! The controller passes each request to etcd unchanged, so reads stay linearizable and transactions keep their conditions.
 
+mod admission;
 mod client;
 mod controllers;
 mod route;

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
-use branchline_metadata::records::LogRecord;
+use branchline_metadata::records::{LogRecord, ManifestRecord};
 use branchline_page_store::{ManifestRegistry, WriteBatch};
 use branchline_postgres_format::SegmentSize;
 use branchline_types::{BranchId, Error, ErrorKind, Lsn, Result};
@@ -23,6 +23,7 @@ use crate::shard::{AttachedShard, OpenBranch, ShardRole};
 /// branch drops its ingester after this time without WAL, because no memory setting covers the ingester's documents.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(10);
 const RETRY_DELAY: Duration = Duration::from_millis(200);
+const MAX_RETRY_DELAY: Duration = Duration::from_secs(2);
 const REPLICA_RETRY_DELAY: Duration = Duration::from_secs(1);
 /// After an error that a retry is unlikely to fix.
 const FAILURE_RETRY_DELAY: Duration = Duration::from_secs(5);
@@ -114,6 +115,43 @@ fn is_log_consumed(log: &LogRecord, lsn: Lsn) -> bool {
     log.get_open_epoch().is_none() && log.get_closed_end().lsn <= lsn.max(log.start.lsn)
 }
 
+/// Grows with the duration of the failure, and is random, so that tasks which have failed together do not retry together.
+fn compute_retry_delay(failure_duration: Duration) -> Duration {
+    (failure_duration / 8).clamp(RETRY_DELAY, MAX_RETRY_DELAY).mul_f64(rand::random_range(0.5..1.0))
+}
+
+/// Starts the tasks that one database's new `shards` need for branches without a writer. One listing of the manifests replaces a
+/// read for each shard and branch. It can only be behind them, which costs a needless task.
+pub async fn ingest_stopped_branches(shards: Vec<Arc<AttachedShard>>) {
+    let Some(first_shard) = shards.first() else { return };
+    let (node, database) = (&first_shard.node, first_shard.registry.database);
+    let mut logs = node.log.get_logs().list_records(&database);
+    // A branch that had a writer at the attachment has a task, also if that writer has stopped since.
+    logs.retain(|log| log.get_open_epoch().is_none() && !is_log_consumed(log, Lsn::ZERO));
+    let start_time = Instant::now();
+    let manifests = loop {
+        if logs.is_empty() || shards.iter().all(|shard| shard.lifetime.is_cancelled()) {
+            return;
+        }
+        match node.context.metadata.list_known_records::<ManifestRecord>(&database).await {
+            Ok(manifests) => break manifests,
+            Err(error) => tracing::warn!(%database, %error, "cannot list the manifests of stopped branches"),
+        }
+        tokio::time::sleep(compute_retry_delay(start_time.elapsed())).await;
+    };
+    let manifests: HashMap<_, _> =
+        manifests.chunk_by(|a, b| a.branch == b.branch).map(|records| (records[0].branch, records)).collect();
+    for shard in &shards {
+        for log in &logs {
+            let manifest = manifests.get(&log.branch).and_then(|records| shard.get_record().find_manifest(records));
+            if !is_log_consumed(log, manifest.map_or(Lsn::ZERO, |manifest| manifest.durable_lsn)) {
+                shard.ensure_ingest(log);
+            }
+        }
+        tokio::task::yield_now().await;
+    }
+}
+
 impl AttachedShard {
     /// Call it after every change of a `LogRecord`. A branch that never had a writer costs nothing. A replica
     /// ingests only its open branches.
@@ -163,7 +201,7 @@ impl AttachedShard {
             }
             if error.is_retryable() {
                 tracing::warn!(%branch, %shard, %error, "restarting ingest");
-                tokio::time::sleep(RETRY_DELAY).await;
+                tokio::time::sleep(compute_retry_delay(now - stall.first_error_time)).await;
                 continue;
             }
             // Detachment follows, and readers already receive this error from the page store.
