@@ -44,7 +44,7 @@ pub async fn add_splits(
         map.split_shard(index, candidates.choose_page_server(&map.shards)?);
     }
     assert_eq!(map.shards.iter().map(count_hashes).sum::<u64>(), 1 << u32::BITS, "{:?} is no partition", map.shards);
-    prepare_handover(controller, &current, &map).await;
+    prepare_handover(controller, &current, &map).await?;
     Ok(transaction.require_unchanged(&current).put_record(&map))
 }
 

@@ -15,24 +15,35 @@ use crate::shard::AttachedShard;
 
 /// A branch that is still behind after this long has a larger problem than the preload's traffic.
 const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(3);
-/// The shard's replica on this node answers the reads for at most this long.
-const MAX_REPLICA_OVERLAP: Duration = Duration::from_secs(60);
+const CATCH_UP_RETRY_DELAY: Duration = Duration::from_secs(1);
 const LISTING_TIMEOUT: Duration = Duration::from_secs(2);
 
-/// Reads wait for ingest, so the WAL gets the link first. The shard then takes over from its replica, if it has one.
+/// Returns once `shard` can answer reads of the branch, or after an error that a retry would not fix. Ingest reports that.
+async fn wait_for_catch_up(shard: &AttachedShard, id: BranchId) {
+    let catch_up = || async {
+        let branch = shard.open_branch(id).await?;
+        let Some(head) = shard.node.log.get_decided_head(id).await? else { return Ok(()) };
+        shard.wait_for_lsn(&branch, head.lsn).await
+    };
+    while catch_up().await.is_err_and(|error| error.is_retryable()) {
+        tokio::time::sleep(CATCH_UP_RETRY_DELAY).await;
+    }
+}
+
+/// Reads wait for ingest, so the WAL gets the link first. The shard then takes over from its replica, if it has one. That has no
+/// timeout, because only the replica can answer while the object store is down.
 pub async fn preload_attached_shard(shard: Arc<AttachedShard>) {
     let (shard, node, database) = (&shard, &shard.node, shard.registry.database);
-    let logs = node.log.get_logs().list_records(&database);
-    let catch_ups = logs.iter().filter(|log| log.get_open_epoch().is_some()).map(|log| async move {
-        let (branch, head) = tokio::try_join!(shard.open_branch(log.branch), node.log.get_decided_head(log.branch))?;
-        let Some(head) = head else { return Ok(()) };
-        shard.wait_for_lsn(&branch, head.lsn).await
-    });
     let is_predecessor = |replica: &AttachedShard| replica.get_record().id == shard.get_record().id;
-    let has_replica = node.replicas.list_shards(database).iter().any(|replica| is_predecessor(replica));
-    let timeout = if has_replica { MAX_REPLICA_OVERLAP } else { CATCH_UP_TIMEOUT };
-    // Ingest reports its own failures.
-    drop(tokio::time::timeout(timeout, futures::future::join_all(catch_ups)).await);
+    let replica = node.replicas.list_shards(database).into_iter().find(|replica| is_predecessor(replica));
+    let logs = node.log.get_logs().list_records(&database);
+    let mut ids: HashSet<_> = logs.iter().filter(|log| log.get_open_epoch().is_some()).map(|log| log.branch).collect();
+    ids.extend(replica.iter().flat_map(|replica| replica.list_open_branches()).map(|branch| branch.id));
+    let catch_ups = futures::future::join_all(ids.into_iter().map(|id| wait_for_catch_up(shard, id)));
+    match replica.map(|replica| replica.lifetime.clone()) {
+        Some(lifetime) => drop(lifetime.run_until_cancelled(catch_ups).await),
+        None => drop(tokio::time::timeout(CATCH_UP_TIMEOUT, catch_ups).await),
+    }
     node.replicas.retain_database_shards(database, |replica| !is_predecessor(replica));
     for branch in preload_shard(node, database, shard.get_record().clone()).await {
         shard.request_verification(branch, true);

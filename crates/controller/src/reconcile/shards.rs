@@ -88,7 +88,7 @@ impl ShardReconciler {
         let current = current.value.clone();
         runner.start_step(map.database, |controller| async move {
             if is_planned {
-                prepare_handover(&controller, &current, &map).await;
+                prepare_handover(&controller, &current, &map).await?;
             }
             tracing::info!(database = %map.database, shards = ?map.shards, "moving shards");
             controller.metadata.commit_transaction(transaction).await.map(drop)
