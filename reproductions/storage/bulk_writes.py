@@ -54,8 +54,9 @@ def check_bulk_statement_waits_for_its_batches_beside_short_commits(context):
 
 @define_case(timeout_seconds=240)
 def check_file_copy_during_object_store_outage_does_not_throttle_transactions(context):
-    """Trigger: a file copy stops the only shard's ingest during an outage. Control: there is no file copy."""
-    cluster = context.start_cluster(*FAST_STORAGE_FLAGS, "--page-servers", 1, "--compute-agents", 1)
+    """Trigger: without a spool, a file copy stops the only shard's ingest during an outage. Control: no file copy."""
+    flags = (*FAST_STORAGE_FLAGS, "--page-servers", 1, "--compute-agents", 1)
+    cluster = context.start_cluster(*flags, settings={"page_server.spool_mb": 0})
     uri = cluster.create_database("shop")
     connection, copy_connection = context.open_connection(uri), open_connection(uri)
     write_megabytes = (

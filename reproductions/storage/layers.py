@@ -636,22 +636,23 @@ def flush_until_merge(cluster, uri):
     require_condition(wait_until(lambda: len(list_run_directories(bucket)) < 8, 120), "no merge has ended")
 
 
-@define_case(timeout_seconds=300)
-def check_lost_layer_fails_no_read_of_an_unchanged_table(context):
-    """A layer has only changes of `orders` and `items`. Its WAL is gone, as after the retention.
-
-    Trigger: that layer is lost. Control: only the WAL is gone.
-    """
+def assert_unchanged_table_survives_lost_layer(context, has_catalog_change):
     settings = {"page_server.memory_layer_limit_mb": 1024}  # The load of `events` then causes few flushes.
     cluster = context.start_cluster("--page-servers", 1, *FAST_STORAGE_FLAGS, settings=settings)
-    uri, bucket = cluster.create_database("shop"), Bucket(cluster)
+    # A later VACUUM could log whole images of the catalog pages.
+    uri, bucket = cluster.create_database("shop", *["--set=autovacuum=off"] * has_catalog_change), Bucket(cluster)
     run_query(uri, "CREATE EXTENSION pg_buffercache", CREATE_PLAIN_ORDERS)
     create_table_in_own_layer(cluster, uri, "invoices")
     # Without the VACUUM, the next session prunes a page of pg_class, and the layer has that change too.
-    run_query(uri, "CREATE TABLE items (id int)", "CREATE TABLE events (note text)", "VACUUM pg_class")
+    run_query(uri, "CREATE TABLE items (id int)", "CREATE TABLE events (note text)")
+    if not has_catalog_change:
+        run_query(uri, "VACUUM pg_class")
     flush_until_merge(cluster, uri)  # Otherwise that merge could replace the layer before its loss.
     earlier_layers = bucket.list_layers()
-    run_query(uri, "INSERT INTO orders VALUES (1)", "INSERT INTO items VALUES (1)")
+    catalog_changes = ["ALTER TABLE items ALTER id SET STATISTICS 10", "ALTER TABLE items SET (fillfactor = 90)"]
+    run_query(
+        uri, "INSERT INTO orders VALUES (1)", "INSERT INTO items VALUES (1)", *catalog_changes * has_catalog_change
+    )
     cluster.require_command("gc", "shop")
     lost_layers = {key: size for key, size in bucket.list_layers().items() if key not in earlier_layers}
     listing = bucket.send_request("GET", parameters={"list-type": "2", "prefix": "databases/"}).decode()
@@ -674,6 +675,24 @@ def check_lost_layer_fails_no_read_of_an_unchanged_table(context):
         [(100000,)],
     )
     assert_equal("rows in a new session", new_session, [(140000,)])
+    if has_catalog_change:
+        cluster.require_command("branch", "create", "shop/test")
+        assert_equal("invoices on a new server", try_query(cluster.get_uri("shop/test"), count_invoices), [(100000,)])
+
+
+@define_case(timeout_seconds=300)
+def check_lost_layer_fails_no_read_of_an_unchanged_table(context):
+    """A layer has only changes of `orders` and `items`. Its WAL is gone, as after the retention.
+
+    Trigger: that layer is lost. Control: only the WAL is gone.
+    """
+    assert_unchanged_table_survives_lost_layer(context, has_catalog_change=False)
+
+
+@define_case(timeout_seconds=300)
+def check_lost_layer_with_catalog_pages_fails_no_read_of_an_unchanged_table(context):
+    """The same, but the layer also has changes of the catalog rows of `items`, whose pages other tables share."""
+    assert_unchanged_table_survives_lost_layer(context, has_catalog_change=True)
 
 
 @define_case(timeout_seconds=300)

@@ -4,8 +4,11 @@
 //! A read that receives bytes is never repeated, so a saturated link gets no more load. The client library retries a
 //! request that times out.
 
+mod read_window;
 mod upload_window;
 
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use async_trait::async_trait;
@@ -15,9 +18,12 @@ use http::{Method, StatusCode};
 use object_store::client::{HttpClient, HttpError, HttpErrorKind, HttpRequest, HttpResponse, HttpService};
 use prometheus_client::metrics::counter::Counter;
 use tokio::sync::{Notify, Semaphore, SemaphorePermit};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
+use tokio_util::task::AbortOnDropHandle;
 
+use self::read_window::{QueueKey, ReadWindow};
 use self::upload_window::UploadWindow;
+use crate::reading::{ReadContext, ReadPriority};
 use crate::transport::get_content_length;
 
 /// Above the p99 of S3's time to first byte, so that few healthy reads are repeated. It doubles with each attempt.
@@ -26,6 +32,10 @@ const HEDGE_BYTES_PER_SECOND: f64 = 50e6;
 const MAX_ATTEMPTS: u32 = 4;
 /// Bounds the added load when the whole store is slow.
 const MAX_CONCURRENT_HEDGES: usize = 64;
+/// While reads wait for the window, a slow response is more likely queued in the store than lost.
+const BACKLOG_HEDGE_FACTOR: u32 = 4;
+/// A store refuses a read promptly, so the read keeps its permit for this long afterwards.
+const THROTTLING_PAUSE: Duration = Duration::from_millis(100);
 const BASE_TIMEOUT: Duration = Duration::from_secs(10);
 /// Concurrent uploads share the link.
 const MIN_UPLOAD_BYTES_PER_SECOND: f64 = 250e3;
@@ -40,9 +50,21 @@ pub(crate) struct HedgingService {
     /// The configured delay of every request, which is not a sign of a fault.
     added_latency: Duration,
     hedge_permits: Semaphore,
+    reads: ReadWindow,
     uploads: UploadWindow,
     hedges: Counter,
     failures: Counter,
+}
+
+struct ReadOutcome {
+    result: Result<HttpResponse, HttpError>,
+    /// When the header of a response arrived.
+    response_time: Option<Instant>,
+}
+
+/// Returns an empty string for an object that belongs to no database.
+fn parse_database(path: &str) -> &str {
+    path.split('/').skip_while(|part| *part != "databases").nth(1).unwrap_or_default()
 }
 
 fn get_range_length(request: &HttpRequest) -> Option<u64> {
@@ -62,7 +84,8 @@ fn indicates_congestion(result: &Result<HttpResponse, HttpError>) -> bool {
 impl HedgingService {
     pub fn new(client: HttpClient, added_latency: Duration, hedges: Counter, failures: Counter) -> Self {
         let hedge_permits = Semaphore::new(MAX_CONCURRENT_HEDGES);
-        Self { client, added_latency, hedge_permits, uploads: UploadWindow::default(), hedges, failures }
+        let (reads, uploads) = Default::default();
+        Self { client, added_latency, hedge_permits, reads, uploads, hedges, failures }
     }
 
     fn record_timeout(&self, duration: Duration) -> HttpError {
@@ -75,8 +98,17 @@ impl HedgingService {
         request: HttpRequest,
         progress: &Notify,
         _permit: Option<SemaphorePermit<'_>>,
-    ) -> Result<HttpResponse, HttpError> {
-        let response = self.client.execute(request).await?;
+    ) -> ReadOutcome {
+        match self.client.execute(request).await {
+            Ok(response) => ReadOutcome {
+                response_time: Some(Instant::now()),
+                result: Self::receive_body(response, progress).await,
+            },
+            result => ReadOutcome { result, response_time: None },
+        }
+    }
+
+    async fn receive_body(response: HttpResponse, progress: &Notify) -> Result<HttpResponse, HttpError> {
         let length = get_content_length(&response);
         if length > MAX_BUFFERED_BYTES && response.status() != StatusCode::PARTIAL_CONTENT {
             return Ok(response);
@@ -105,7 +137,36 @@ impl HedgingService {
         result
     }
 
+    /// Probes, markers and listings have no database in their path, and never wait for the window.
     async fn send_read(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
+        let context = request.extensions().get::<ReadContext>().cloned().unwrap_or_default();
+        context.has_server_error.store(false, Ordering::Relaxed);
+        let key = match (parse_database(request.uri().path()), context.priority) {
+            ("", _) => return self.send_hedged_read(request).await.result,
+            (database, ReadPriority::Foreground) => QueueKey::Database(database.to_owned()),
+            (_, ReadPriority::Background) => QueueKey::Background,
+        };
+        let permit = timeout(crate::REQUEST_TIMEOUT, self.reads.acquire_permit(key)).await;
+        let (permit, start_time) = (permit.map_err(|_| self.record_timeout(crate::REQUEST_TIMEOUT))?, Instant::now());
+        let ReadOutcome { result, response_time } = self.send_hedged_read(request).await;
+        if indicates_congestion(&result) {
+            permit.report_congestion();
+            sleep(THROTTLING_PAUSE).await;
+        } else if let Some(response_time) = response_time {
+            permit.report_latency(response_time - start_time);
+        }
+        let has_server_error = match &result {
+            Ok(response) => response.status().is_server_error(),
+            Err(error) => response_time.is_some() && error.kind() != HttpErrorKind::Timeout,
+        };
+        context.has_server_error.store(has_server_error, Ordering::Relaxed);
+        if has_server_error && context.is_single_attempt {
+            return Err(HttpError::new_boxed(HttpErrorKind::Unknown, "the only attempt got a server error".into()));
+        }
+        result
+    }
+
+    async fn send_hedged_read(&self, request: HttpRequest) -> ReadOutcome {
         let transfer_time =
             Duration::from_secs_f64(get_range_length(&request).unwrap_or(0) as f64 / HEDGE_BYTES_PER_SECOND);
         // Only a listing has a query. Some servers scan a whole prefix before they answer it.
@@ -116,35 +177,50 @@ impl HedgingService {
         loop {
             let attempt_count = attempts.len() as u32;
             let wait_for_hedge = async {
-                sleep(self.added_latency + transfer_time + HEDGE_DELAY * (1 << (attempt_count - 1))).await;
+                let delay = HEDGE_DELAY * (1 << (attempt_count - 1));
+                sleep(self.added_latency + transfer_time + delay).await;
+                if self.reads.has_waiters() {
+                    sleep(delay * (BACKLOG_HEDGE_FACTOR - 1)).await;
+                }
                 self.hedge_permits.acquire().await.expect("the semaphore is never closed")
             };
             tokio::select! {
                 biased;
-                result = attempts.select_next_some() => return result,
+                outcome = attempts.select_next_some() => return outcome,
                 () = progress.notified() => {}
                 permit = wait_for_hedge, if attempt_count < MAX_ATTEMPTS => {
                     self.hedges.inc();
                     attempts.push(self.run_attempt(request.clone(), &progress, Some(permit)));
                 }
-                () = sleep(idle_timeout) => return Err(self.record_timeout(idle_timeout)),
+                () = sleep(idle_timeout) => {
+                    return ReadOutcome { result: Err(self.record_timeout(idle_timeout)), response_time: None };
+                }
             }
         }
     }
 }
 
+#[derive(Debug)]
+pub(crate) struct SharedHedgingService(pub Arc<HedgingService>);
+
 #[async_trait]
-impl HttpService for HedgingService {
+impl HttpService for SharedHedgingService {
     async fn call(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
+        let Self(service) = self;
         match *request.method() {
-            Method::GET | Method::HEAD => self.send_read(request).await,
+            // In a task of its own, a read returns its permit also while its caller does not poll it.
+            Method::GET | Method::HEAD => {
+                let service = service.clone();
+                let task = AbortOnDropHandle::new(tokio::spawn(async move { service.send_read(request).await }));
+                task.await.unwrap_or_else(|error| Err(HttpError::new(HttpErrorKind::Unknown, error)))
+            }
             Method::POST if request.uri().query().is_some_and(|query| query.starts_with("delete")) => {
-                let duration = self.compute_timeout(&request, MIN_DELETION_BYTES_PER_SECOND);
-                self.send_with_timeout(request, duration).await
+                let duration = service.compute_timeout(&request, MIN_DELETION_BYTES_PER_SECOND);
+                service.send_with_timeout(request, duration).await
             }
             // The time of completing a multipart upload does not follow from the request's size.
-            Method::POST => self.client.execute(request).await,
-            _ => self.send_write(request).await,
+            Method::POST => service.client.execute(request).await,
+            _ => service.send_write(request).await,
         }
     }
 }

@@ -32,6 +32,7 @@ mod listing;
 mod marker;
 mod partitioned;
 mod probe;
+mod reading;
 #[cfg(test)]
 mod tests;
 mod transport;
@@ -51,6 +52,7 @@ use object_store::client::{HttpConnector, HttpRequestBody, ReqwestConnector};
 use object_store::{Certificate, ClientOptions, ObjectStore};
 pub use probe::build_probe_path;
 use prometheus_client::registry::Registry;
+pub use reading::{ReadPriority, read_object};
 use serde::{Deserialize, Serialize};
 pub use verified::{SuccessTimes, UploadCheck};
 pub use versions::read_object_version;

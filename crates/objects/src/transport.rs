@@ -14,7 +14,7 @@ use prometheus_client::metrics::family::Family;
 use prometheus_client::registry::Registry;
 
 use crate::LatencyProfile;
-use crate::hedging::HedgingService;
+use crate::hedging::{HedgingService, SharedHedgingService};
 use crate::listing::ListingCheck;
 
 #[derive(Clone, Debug, Default)]
@@ -46,7 +46,7 @@ impl HttpConnector for InstrumentedConnector {
         let client = HttpClient::new(InstrumentedService { client, connector: self.clone() });
         let added_latency = if let LatencyProfile::Fixed(delay) = self.latency { delay } else { Duration::ZERO };
         let client = HedgingService::new(client, added_latency, self.hedges.clone(), self.failures.clone());
-        Ok(HttpClient::new(ListingCheck(HttpClient::new(client))))
+        Ok(HttpClient::new(ListingCheck(HttpClient::new(SharedHedgingService(client.into())))))
     }
 }
 

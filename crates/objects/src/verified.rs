@@ -6,8 +6,9 @@ use std::sync::{Arc, OnceLock};
 
 use async_trait::async_trait;
 use branchline_types::Error;
+use futures::future::{BoxFuture, WeakShared};
 use futures::stream::BoxStream;
-use futures::{StreamExt, TryFutureExt};
+use futures::{FutureExt, StreamExt, TryFutureExt};
 use object_store::path::Path;
 use object_store::{
     CopyOptions, GetOptions, GetResult, ListResult, MultipartUpload, ObjectMeta, ObjectStore, PutMultipartOptions,
@@ -42,12 +43,15 @@ pub struct SuccessTimes {
     pub write: Option<Instant>,
 }
 
+type Verification = WeakShared<BoxFuture<'static, branchline_types::Result<()>>>;
+
 /// Clones share the result of the verification.
 #[derive(Clone, Debug)]
 pub(crate) struct VerifiedStore {
     store: Arc<dyn ObjectStore>,
     expected_marker: Marker,
     is_verified: Arc<AtomicBool>,
+    verification: Arc<Mutex<Option<Verification>>>,
     /// Every request fails with it, whatever the marker says.
     refusal: Arc<Mutex<Option<Error>>>,
     upload_check: Arc<OnceLock<Arc<dyn UploadCheck>>>,
@@ -60,6 +64,7 @@ impl VerifiedStore {
             store,
             expected_marker,
             is_verified: Arc::default(),
+            verification: Arc::default(),
             refusal: Arc::default(),
             upload_check: Arc::default(),
             success_times: Arc::default(),
@@ -85,9 +90,27 @@ impl VerifiedStore {
         result
     }
 
+    /// All requests of a starting node wait for the marker, so they share one read of it.
+    async fn join_verification(&self) -> branchline_types::Result<()> {
+        let verification = {
+            let mut current = self.verification.lock();
+            current.as_ref().and_then(WeakShared::upgrade).unwrap_or_else(|| {
+                let store = self.clone();
+                let verification = async move { store.verify_marker().await }.boxed().shared();
+                *current = verification.downgrade();
+                verification
+            })
+        };
+        let result = verification.clone().await;
+        self.verification
+            .lock()
+            .take_if(|current| current.upgrade().is_some_and(|current| current.ptr_eq(&verification)));
+        result
+    }
+
     async fn get_verified_store(&self) -> Result<&dyn ObjectStore> {
         if !self.is_verified.load(Ordering::Relaxed) {
-            self.verify_marker().await.map_err(convert_error)?;
+            self.join_verification().await.map_err(convert_error)?;
         }
         self.refusal.lock().clone().map_or(Ok(&*self.store), |error| Err(convert_error(error)))
     }

@@ -7,6 +7,7 @@ use std::ops::Range;
 
 use branchline_types::{ErrorKind, Lsn, Result};
 
+use crate::ReadClass;
 use crate::format::directory::{Directory, IndexCopy, Partition};
 use crate::format::index::Index;
 use crate::format::section::{SectionAddress, append_record, decode_record, decode_section};
@@ -66,7 +67,7 @@ fn count_index_bytes(directory: &Directory, copy: &IndexCopy) -> u32 {
 
 /// Returns no copies if `extent` is damaged.
 pub(crate) async fn read_block_copies(storage: &Storage, extent: &Extent) -> Result<Vec<BlockCopy>> {
-    let bytes = storage.read_stored_extent(extent).await;
+    let bytes = storage.read_stored_extent(extent, ReadClass::Demand).await;
     match bytes.and_then(|bytes| decode_record(&decode_section(extent.get_address(), &bytes)?)) {
         Err(error) if error.kind == ErrorKind::Corruption => Ok(Vec::new()),
         result => result,

@@ -3,7 +3,6 @@
 //! Each writer sorts a buffer at a time into a temporary run, and the commit merges those. Writers that copy whole files
 //! produce mostly disjoint layers, which the merge keeps without rewriting them.
 
-use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
@@ -16,6 +15,7 @@ use crate::maintenance::{MAX_TIER, NewObjects};
 use crate::retention::Retention;
 use crate::rewrite::{JobKind, RunPlan, RunWriter, merge_runs, run_job};
 use crate::run::{Run, sum_run_bytes};
+use crate::state::BranchState;
 use crate::{Branch, ValueKind, WriteBatch};
 
 /// Each input of a merge has a few megabytes of read-ahead.
@@ -28,7 +28,7 @@ struct LoadState {
     objects: Arc<NewObjects>,
     plan: RunPlan,
     runs: Mutex<Vec<Arc<Run>>>,
-    /// What finished writers had left in their buffers, and the range deletions.
+    /// What finished writers had left in their buffers.
     remainder: Mutex<WriteBatch>,
     unfinished_writer_count: AtomicUsize,
 }
@@ -80,7 +80,7 @@ impl LoadState {
             buffer.sort_by_key();
             let mut writer = RunWriter::new(job, plan);
             buffer.iterate_changes().try_for_each(|(key, change)| writer.push_change(key, change))?;
-            writer.finish_run(buffer.get_deletions().iter().copied().collect())
+            writer.finish_run(Default::default())
         });
         let run = run.await?;
         self.runs.lock().push(run);
@@ -116,11 +116,6 @@ impl BulkLoad {
         }
     }
 
-    /// Takes effect before the images.
-    pub fn delete_range(&self, keys: RangeInclusive<Key>) {
-        self.state.remainder.lock().delete_range(keys, self.state.plan.end_lsn);
-    }
-
     /// Makes the load visible and durable. It is refused unless every writer's `finish_writing` has succeeded.
     pub async fn commit_load(self) -> Result<()> {
         let state = &self.state;
@@ -137,24 +132,30 @@ impl BulkLoad {
             state.write_run(remainder).await?;
         }
         let run = state.merge_all_runs().await?;
-        let objects = run.list_cached_objects();
         branch.flush_memory_layers().await?;
-        {
-            let _writer = branch.writer_lock.lock();
-            branch.update_view(|view, ledger| {
-                if (view.get_flushed_lsn(), view.get_last_lsn()) != (start_lsn, start_lsn) {
-                    let last_lsn = view.get_last_lsn();
-                    return Err(Error::refused(format!("LSN went from {start_lsn} to {last_lsn} during a bulk load")));
-                }
-                ledger.adopt_objects(&objects);
-                view.push_run(run, state.plan.tier);
-                view.active_layer = branch.create_memory_layer(end_lsn);
-                view.manifest_number += 1;
-                Ok(())
-            })?;
-        }
-        branch.lsn_advanced.notify_waiters();
+        branch.append_run(run, state.plan)?;
         branch.wait_for_publication().await
+    }
+}
+
+impl BranchState {
+    /// Advances the branch by the run of a load. All earlier changes must be flushed.
+    pub(crate) fn append_run(&self, run: Arc<Run>, RunPlan { start_lsn, end_lsn, tier, .. }: RunPlan) -> Result<()> {
+        let objects = run.list_cached_objects();
+        let _writer = self.writer_lock.lock();
+        self.update_view(|view, ledger| {
+            if (view.get_flushed_lsn(), view.get_last_lsn()) != (start_lsn, start_lsn) {
+                let last_lsn = view.get_last_lsn();
+                return Err(Error::refused(format!("LSN went from {start_lsn} to {last_lsn} during a bulk load")));
+            }
+            ledger.adopt_objects(&objects);
+            view.push_run(run, tier);
+            view.active_layer = self.create_memory_layer(end_lsn);
+            view.manifest_number += u64::from(view.runs.iter().all(|run| run.is_uploaded()));
+            Ok(())
+        })?;
+        self.lsn_advanced.notify_waiters();
+        Ok(())
     }
 }
 

@@ -70,6 +70,7 @@ mod rewrite;
 mod run;
 mod run_set;
 mod shard;
+mod sorted_load;
 mod state;
 mod storage;
 mod store;

@@ -10,7 +10,7 @@ use crate::format::manifest::Snapshot;
 use crate::run::{Run, visit_runs};
 use crate::run_set::RunSet;
 use crate::storage::{CHUNK_BYTES, Extent, StoredObject};
-use crate::{ManifestPointer, PageStore};
+use crate::{ManifestPointer, PageStore, ReadClass};
 
 const REQUEST_BYTES: u32 = 64 * CHUNK_BYTES;
 /// For all preloads of a node, which leaves bandwidth for the reads that clients wait for.
@@ -146,7 +146,7 @@ impl PageStore {
         if storage.is_extent_on_disk(&extent) {
             return Ok(());
         }
-        let bytes = storage.read_stored_extent(&extent).await?;
+        let bytes = storage.read_stored_extent(&extent, ReadClass::Background).await?;
         let cache_bytes = move || storage.cache_chunks(extent.object.id, extent.range.start / CHUNK_BYTES, &bytes);
         self.node.storage.runtime.spawn_blocking(cache_bytes).await.map_err(Error::unavailable)
     }

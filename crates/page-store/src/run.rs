@@ -4,9 +4,10 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
-use branchline_types::{BranchId, Result, ResultExt};
+use branchline_types::{BranchId, ErrorKind, Result, ResultExt};
 use futures::TryStreamExt;
 use futures::stream::FuturesUnordered;
+use object_store::path::Path;
 use parking_lot::Mutex;
 use tokio::sync::OnceCell;
 
@@ -80,17 +81,34 @@ impl Run {
         self.directory.get()
     }
 
+    /// If only the first copy is damaged, the next scrub or repair restores it from the result.
     pub async fn load_directory(&self, storage: &Storage) -> Result<&Directory> {
-        self.directory.get_or_try_init(|| self.read_stored_directory(storage)).await
+        let read_intact_copy = async || match self.read_stored_directory(storage).await {
+            Err(error) if error.kind == ErrorKind::Corruption => {
+                let directory = self.read_directory_copy(storage).await.add_context(|| &error)?;
+                tracing::warn!(branch = %self.branch, %error, "using the object's second copy");
+                Ok(directory)
+            }
+            result => result,
+        };
+        self.directory.get_or_try_init(read_intact_copy).await
     }
 
+    async fn read_directory(&self, storage: &Storage, path: Path) -> Result<Directory> {
+        let directory: Directory = storage.read_record(self.descriptor.directory, &path).await?;
+        directory.validate_partitions().add_context(|| &path).map(|()| directory)
+    }
+
+    /// Reads only the first copy.
     pub async fn read_stored_directory(&self, storage: &Storage) -> Result<Directory> {
         let name = self.descriptor.directory;
-        let validate_directory = |directory: Directory| {
-            directory.validate_partitions().add_context(|| name.get_path(self.branch)).map(|()| directory)
-        };
-        let result = storage.read_record(self.branch, name).await.and_then(validate_directory);
+        let result = self.read_directory(storage, name.get_path(self.branch)).await;
         result.inspect_err(|error| storage.record_damage(name, error))
+    }
+
+    pub async fn read_directory_copy(&self, storage: &Storage) -> Result<Directory> {
+        let path = self.descriptor.directory.get_copy_path(self.branch).expect("the name is a directory's");
+        self.read_directory(storage, path).await
     }
 
     /// `range` is in the layer of `partition`.

@@ -2,11 +2,12 @@
 
 use std::collections::HashMap;
 
-use branchline_types::{BranchId, Error, Result};
+use branchline_objects::ReadPriority;
+use branchline_types::{BranchId, Error, ErrorKind, Result, ResultExt};
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
+use object_store::ObjectStore;
 use object_store::path::Path;
-use object_store::{ObjectStore, ObjectStoreExt};
 
 use crate::ManifestPointer;
 use crate::format::directory::Directory;
@@ -17,10 +18,7 @@ use crate::run::MAX_CONCURRENT_REQUESTS;
 use crate::storage::Storage;
 
 async fn read_object(objects: &dyn ObjectStore, path: Path) -> Result<Bytes> {
-    match async { objects.get(&path).await?.bytes().await }.await {
-        Err(object_store::Error::NotFound { .. }) => Err(branchline_objects::classify_not_found(objects, &path).await),
-        result => result.map_err(Error::unavailable),
-    }
+    branchline_objects::read_object(objects, &path, None, ReadPriority::Foreground).await
 }
 
 /// Reads each manifest and run directory, and compares each layer's size with a listing. It reads no layer.
@@ -30,8 +28,15 @@ pub async fn verify_manifests(objects: &dyn ObjectStore, branch: BranchId, point
     for pointer in pointers {
         let sizes = &sizes;
         let verify_run = |run: RunDescriptor| async move {
-            let bytes = read_object(objects, run.directory.get_path(branch)).await?;
-            let directory: Directory = Storage::decode_record_object(branch, run.directory, &bytes)?;
+            let read_copy =
+                async |path| Storage::decode_record_object(branch, run.directory, &read_object(objects, path).await?);
+            let directory: Directory =
+                match (read_copy(run.directory.get_path(branch)).await, run.directory.get_copy_path(branch)) {
+                    (Err(error), Some(path)) if error.kind == ErrorKind::Corruption => {
+                        read_copy(path).await.add_context(|| &error)?
+                    }
+                    (result, _) => result?,
+                };
             directory.validate_partitions()?;
             for layer_index in directory.find_layer_ranges(run.keys).into_keys() {
                 let layer = directory.layers[layer_index as usize];

@@ -79,7 +79,7 @@ impl<B: Backend> PageRequest for DemandRead<'_, '_, B> {
     }
 }
 
-/// Pages that the server has never written, and that bypass the cache.
+/// Pages that bypass the cache.
 struct UncachedRead<'a> {
     keys: &'a [Key],
     not_modified_since: Lsn,
@@ -278,6 +278,24 @@ impl<'a> PageReader<'a> {
         let keys: Vec<_> =
             (0..segment.page_count).map(|index| get_slru_key(segment.slru, first_page + index)).collect();
         self.read_uncached_pages(&keys, is_cancelled)
+    }
+
+    /// Fails if storage cannot read one of the ascending `keys` that the cache would serve.
+    pub fn check_stored_pages(&mut self, keys: impl Iterator<Item = Key>, backend: &impl Backend) -> Result<()> {
+        let server = self.fetcher.get_server();
+        let mut cached_pages = Vec::new();
+        for key in keys {
+            let slot = server.lock_slot(&key)?;
+            let lsn = server.get_last_written_lsn(&slot);
+            cached_pages.extend((slot.has_page() && server.is_fetchable(lsn)).then_some((key, lsn)));
+        }
+        for pages in cached_pages.chunks(MAX_BATCH_PAGES) {
+            let keys: Vec<_> = pages.iter().map(|(key, _)| *key).collect();
+            let not_modified_since = pages.iter().map(|(_, lsn)| *lsn).max().expect("a chunk is not empty");
+            let mut read = UncachedRead { keys: &keys, not_modified_since, pages: vec![None; keys.len()] };
+            fetch_requested_pages(&mut self.fetcher, &mut read, || backend.is_cancelled())?;
+        }
+        Ok(())
     }
 
     /// Returns the concatenated contents of the sorted `keys`, which this server has not written.

@@ -9,6 +9,8 @@ use std::time::Duration;
 use tokio::sync::watch;
 use tokio::time::Instant;
 
+use super::parse_database;
+
 /// Smaller uploads, such as probes and manifests, never wait.
 const MIN_LIMITED_BYTES: u64 = 64 << 10;
 /// Also bounds an unused limit. The kernel still sends what an abandoned upload has buffered, so a burst on a link that
@@ -73,11 +75,6 @@ impl Usage {
     fn is_exempt(&self, database: &str) -> bool {
         !self.upload_counts.contains_key(database) && !self.congested_databases.contains(database)
     }
-}
-
-/// Returns an empty string for an object that belongs to no database.
-fn parse_database(path: &str) -> &str {
-    path.split('/').skip_while(|part| *part != "databases").nth(1).unwrap_or_default()
 }
 
 impl UploadWindow {

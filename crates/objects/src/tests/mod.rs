@@ -5,6 +5,7 @@ mod mock;
 
 use std::collections::BTreeMap;
 
+use branchline_types::ErrorKind;
 use object_store::ObjectStoreExt;
 
 use self::mock::{MockServer, format_response};
@@ -58,6 +59,31 @@ async fn read_is_hedged_when_its_response_is_missing_or_incomplete() {
         assert!(read_counter(&metrics, "hedged_requests") > 0);
         assert_eq!(read_counter(&metrics, "failures"), 0, "the read waited for a timeout");
     }
+}
+
+#[tokio::test]
+async fn object_is_damaged_only_if_it_always_fails_while_its_neighbor_never_does() {
+    fn answer_read(head: &str, is_failure: bool) -> String {
+        let listing = "<ListBucketResult><Contents><Key>databases/1/good.layer</Key><Size>4</Size>\
+            <LastModified>2027-01-01T00:00:00Z</LastModified></Contents></ListBucketResult>";
+        match () {
+            () if head.contains("list-type") => format_response(200, listing),
+            () if is_failure => format_response(503, ""),
+            () => format_response(206, "good").replace("etag", "content-range: bytes 0-3/4\r\netag"),
+        }
+    }
+    let handlers: [(mock::Handler, _); 3] = [
+        (|_, head| answer_read(head, head.contains("bad.layer")), ErrorKind::Corruption),
+        (|index, head| answer_read(head, head.contains("bad.layer") || index % 7 == 0), ErrorKind::Unavailable),
+        (|_, head| answer_read(head, true), ErrorKind::Unavailable),
+    ];
+    let reads = handlers.map(async |(handler, expected_kind)| {
+        let (store, _) = open_with_key(&build_config(&MockServer::start("http", handler).await));
+        let result =
+            crate::read_object(&store, &"databases/1/bad.layer".into(), Some(0..4), ReadPriority::Foreground).await;
+        assert_eq!(result.unwrap_err().kind, expected_kind);
+    });
+    futures::future::join_all(reads).await;
 }
 
 #[tokio::test]

@@ -1,9 +1,10 @@
 //! Changes of relation pages, fork sizes and database directories. Every shard applies them to its own pages.
 
-use branchline_page_store::{KeyRange, ReadClass, ValueKind};
+use branchline_page_store::{KeyRange, ReadClass, ValueKind, WriteBatch};
 use branchline_postgres_format::{DatabaseDirectory, Event, Record, Truncation};
 use branchline_redo::ChangeKind;
-use branchline_types::{Error, Fork, Key, Lsn, RelationFork, RelationId, Result};
+use branchline_types::{Error, Fork, Key, Lsn, PAGE_SIZE, RelationFork, RelationId, Result};
+use futures::{StreamExt, stream};
 
 use super::Ingester;
 use crate::keys::{get_directory_range, get_fork_range, get_relation_range};
@@ -149,40 +150,38 @@ impl Ingester {
         self.write_batch()?;
         let (first, last) = get_directory_range(source).into_inner();
         let last_blocks = self.branch.find_last_blocks(KeyRange { first, last }, self.last_lsn).await?;
-        let load = self.branch.begin_bulk_load(lsn);
+        let mut last_batch = WriteBatch::default();
         if self.relations.has_directory(target) {
-            load.delete_range(get_directory_range(target));
+            last_batch.delete_range(get_directory_range(target), lsn);
         }
-        let mut writer = load.create_writer();
+        self.relations.record_change(RelationChange::CreateDirectory { directory: target, copy_from: Some(source) });
+        self.relations.take_snapshot().add_to_batch(&mut last_batch, lsn);
+        self.commands.take_snapshot().add_to_batch(&mut last_batch, lsn);
+        if let Some(cluster) = &mut self.cluster {
+            cluster.copy_directory(source, target).add_to_batch(&mut last_batch, lsn);
+        }
+        let (branch, filter, source_lsn) = (&self.branch, self.filter, self.last_lsn);
+        // Stripes are spread evenly over the 2^32 hashes.
+        let shard_fraction = (f64::from(filter.range.last - filter.range.first) + 1.0) / 2f64.powi(32);
+        let page_count = last_blocks.values().map(|&block| f64::from(block) + 1.0).sum::<f64>() * shard_fraction;
         let mut source_keys = (last_blocks.into_iter())
             .flat_map(|(first_key, last_block)| (0..=last_block).map(move |block| Key { block, ..first_key }))
-            .filter(|key| self.filter.contains_page(key));
-        loop {
-            let keys: Vec<_> = source_keys.by_ref().take(COPY_BATCH_PAGES).collect();
-            if keys.is_empty() {
-                break;
-            }
+            .filter(move |key| filter.contains_page(key));
+        let next_keys =
+            move || Some(Vec::from_iter(source_keys.by_ref().take(COPY_BATCH_PAGES))).filter(|keys| !keys.is_empty());
+        let copy_pages = move |keys: Vec<Key>| async move {
             // Absent pages cause no I/O, and a long run of them must not keep the thread or prevent a detachment.
             tokio::task::yield_now().await;
-            for (key, page) in keys.iter().zip(self.branch.read_values(&keys, self.last_lsn, ReadClass::Scan).await?) {
-                if let Some(page) = page {
-                    writer
-                        .put_image(
-                            Key { tablespace: target.tablespace, database: target.database, ..*key },
-                            &page.bytes,
-                        )
-                        .await?;
-                }
+            let mut batch = WriteBatch::default();
+            for (key, page) in keys.iter().zip(branch.read_values(&keys, source_lsn, ReadClass::Scan).await?) {
+                let key = Key { tablespace: target.tablespace, database: target.database, ..*key };
+                page.inspect(|page| batch.put_value(key, lsn, ValueKind::Image, &page.bytes));
             }
-        }
-        drop(source_keys);
-        self.relations.record_change(RelationChange::CreateDirectory { directory: target, copy_from: Some(source) });
-        self.relations.take_snapshot().add_to_load(&mut writer).await?;
-        self.commands.take_snapshot().add_to_load(&mut writer).await?;
-        if let Some(cluster) = &mut self.cluster {
-            cluster.copy_directory(source, target).add_to_load(&mut writer).await?;
-        }
-        writer.finish_writing().await?;
-        load.commit_load().await
+            Ok(batch)
+        };
+        // The keys of documents follow those of pages.
+        let batches =
+            stream::iter(std::iter::from_fn(next_keys)).then(copy_pages).chain(stream::iter([Ok(last_batch)]));
+        branch.load_sorted_batches(lsn, page_count as u64 * PAGE_SIZE as u64, batches.boxed()).await
     }
 }

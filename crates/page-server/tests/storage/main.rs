@@ -5,6 +5,7 @@ mod branch_points;
 mod harness;
 mod ownership;
 mod reads;
+mod rebuilds;
 mod server;
 mod start_state;
 mod wraparound_fixture;

@@ -37,6 +37,8 @@ pub struct Server {
     pub postgres: StockServer,
     pub branch: BranchId,
     pub writer: Writer,
+    /// What `writer` has committed since a test last took it.
+    pub logged_wal: Vec<u8>,
     timeline: u32,
 }
 
@@ -151,7 +153,7 @@ impl Server {
     pub fn start_root(storage: &Storage, postgres: StockServer) -> Self {
         import_postgres(storage, &postgres);
         postgres.start_server(SETTINGS).unwrap();
-        Self { postgres, branch: ROOT, writer: storage.open_writer(ROOT), timeline: 1 }
+        Self { postgres, branch: ROOT, writer: storage.open_writer(ROOT), logged_wal: Vec::new(), timeline: 1 }
     }
 
     /// Creates a child at `position`, and starts a server from what storage holds.
@@ -163,7 +165,7 @@ impl Server {
         writer.commit_wal(&start.wal);
         let page_lsn = if state.has_interrupted_drop { start.end.lsn } else { position.lsn };
         let postgres = start_postgres(storage, branch, &state, page_lsn, &start.files);
-        Self { postgres, branch, writer, timeline: state.cluster.control.checkpoint.timeline }
+        Self { postgres, branch, writer, logged_wal: start.wal, timeline: state.cluster.control.checkpoint.timeline }
     }
 
     pub fn run_sql(&self, sql: &str) -> String {
@@ -179,6 +181,7 @@ impl Server {
         let wal = read_wal(&self.postgres, self.timeline, self.writer.position.lsn, end_lsn);
         let mut decoder = WalDecoder::resume_at(self.writer.position, SegmentSize::DEFAULT);
         self.writer.commit_wal(&wal);
+        self.logged_wal.extend(&wal);
         let mut input = &wal[..];
         let mut records = Vec::new();
         while let Some(record) = decoder.decode_record(&mut input).unwrap() {

@@ -60,6 +60,11 @@ impl ObjectName {
         format!("{}/{shard}-{generation}-{id:032x}.{}", get_layer_prefix(branch), kind.get_extension()).into()
     }
 
+    /// Only a directory has this second path. It is written and deleted with the first, but earlier releases wrote none.
+    pub fn get_copy_path(&self, branch: BranchId) -> Option<Path> {
+        (self.kind == ObjectKind::Directory).then(|| format!("{}-copy", self.get_path(branch)).into())
+    }
+
     /// Returns the name of a manifest or a snapshot, and that of its copy.
     pub fn list_copies(self) -> [Self; 2] {
         let kind = if self.kind == ObjectKind::Snapshot { ObjectKind::SnapshotCopy } else { ObjectKind::ManifestCopy };
@@ -68,6 +73,7 @@ impl ObjectName {
 
     pub fn parse_path(path: &str) -> Option<Self> {
         let (stem, extension) = path.rsplit_once('/')?.1.split_once('.')?;
+        let extension = if extension == "run-copy" { "run" } else { extension };
         let mut fields = stem.splitn(3, '-');
         Some(Self {
             shard: ShardId(fields.next()?.parse().ok()?),

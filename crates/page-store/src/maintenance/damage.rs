@@ -187,8 +187,8 @@ fn verify_run(job: &Job, run: &Run, keys: KeyRange, scope: Scope) -> Result<BTre
         Ok(())
     };
     verify_object(run.descriptor.directory, &|| {
-        job.block_on(run.read_stored_directory(storage))?;
-        job.block_on(run.load_directory(storage)).map(drop)
+        job.block_on(run.load_directory(storage))?;
+        job.block_on(run.read_stored_directory(storage)).map(drop)
     })?;
     for (layer, index_extents) in
         run.get_cached_directory().into_iter().flat_map(|directory| list_layers(run, directory, keys))

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use branchline_types::Result;
+use branchline_types::{Lsn, Result};
 
 use super::{NewObjects, retry_operation, start_task};
 use crate::memory_layer::MemoryLayer;
@@ -39,13 +39,16 @@ impl BranchState {
         });
     }
 
+    /// Returns the LSN up to which changes are then flushed or frozen.
+    pub(crate) fn start_flush(self: &Arc<Self>) -> Lsn {
+        let _writer = self.writer_lock.lock();
+        self.freeze_active_layer();
+        self.view.load().get_last_lsn()
+    }
+
     /// Returns when the changes that were written before the call are in uploaded runs, which may not be published yet.
     pub(crate) async fn flush_memory_layers(self: &Arc<Self>) -> Result<()> {
-        let last_lsn = {
-            let _writer = self.writer_lock.lock();
-            self.freeze_active_layer();
-            self.view.load().get_last_lsn()
-        };
+        let last_lsn = self.start_flush();
         self.wait_for_view(|view| view.get_uploaded_lsn() >= last_lsn).await
     }
 }

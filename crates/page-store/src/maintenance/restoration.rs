@@ -22,7 +22,7 @@ use crate::rewrite::{Job, JobKind, run_job};
 use crate::run::Run;
 use crate::state::BranchState;
 use crate::storage::{Extent, Storage};
-use crate::{Branch, PageStore};
+use crate::{Branch, PageStore, ReadClass};
 
 /// Describes a `Damage` to a node that has not opened its shard.
 #[derive(Debug, Serialize, Deserialize)]
@@ -160,7 +160,7 @@ async fn read_original_blocks(
 
 /// Returns zeros for the bytes that a missing or truncated object lacks.
 async fn read_padded_extent(storage: &Storage, extent: &Extent) -> Result<Vec<u8>> {
-    let mut bytes = match storage.read_stored_extent(extent).await {
+    let mut bytes = match storage.read_stored_extent(extent, ReadClass::Background).await {
         Err(error) if error.kind == ErrorKind::Corruption => Vec::new(),
         result => result?.into(),
     };

@@ -17,8 +17,9 @@ use crate::format::manifest::{Snapshot, StoredManifest};
 use crate::format::object_name::ObjectName;
 use crate::format::section::StoredRecord;
 use crate::key_range::KeyRange;
+use crate::run::Run;
 use crate::storage::Storage;
-use crate::{Branch, ManifestPointer};
+use crate::{Branch, ManifestPointer, ReadClass};
 
 pub struct ScrubStep {
     /// The first ID that the step has left for the next one.
@@ -67,9 +68,25 @@ impl Branch {
         let mut damaged_copies = if ids.contains(&0) { self.scrub_manifest().await? } else { Vec::new() };
         let runs = self.state.view.load().get_uploaded_runs().to_vec();
         for run in runs {
+            if ids.contains(&run.descriptor.directory.id) {
+                self.ensure_directory_copy(&run).await?;
+            }
             damaged_copies.extend(find_damaged_index_copies(&self.state, &run, &ids).await?);
         }
         Ok(damaged_copies)
+    }
+
+    /// An earlier release's run lacks the second copy, so that is stored without a report of damage.
+    async fn ensure_directory_copy(&self, run: &Run) -> Result<()> {
+        let (storage, name) = (self.state.get_storage(), run.descriptor.directory);
+        let Some(directory) = run.get_cached_directory() else { return Ok(()) };
+        match run.read_directory_copy(storage).await {
+            Err(error) if error.kind == ErrorKind::Corruption => {
+                let path = name.get_copy_path(run.branch).expect("the name is a directory's");
+                storage.write_path(path, Storage::encode_record(name, directory)?).await
+            }
+            result => result.map(drop),
+        }
     }
 
     async fn scrub_manifest(&self) -> Result<Vec<DamagedCopy>> {
@@ -99,7 +116,8 @@ impl Branch {
 
     async fn read_both_copies<T: StoredRecord>(&self, name: ObjectName) -> Result<(T, Option<DamagedCopy>)> {
         let read_copy = |name: ObjectName| async move {
-            let contents = self.state.get_storage().read_object(&name.get_path(self.state.id), None).await?;
+            let path = name.get_path(self.state.id);
+            let contents = self.state.get_storage().read_object(&path, None, ReadClass::Background).await?;
             Ok::<_, Error>((Storage::decode_record_object::<T>(self.state.id, name, &contents)?, contents))
         };
         let [first, second] = name.list_copies().map(|name| read_copy(name).map_err(move |error| (name, error)));

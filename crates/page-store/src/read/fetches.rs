@@ -215,7 +215,7 @@ impl Fetches {
             if result.as_ref().is_err_and(|error| error.kind == ErrorKind::Corruption)
                 && let Some(Some(copy)) = index_copies.get(&extent.get_address())
             {
-                match storage.read_stored_extent(copy).await {
+                match storage.read_stored_extent(copy, self.class).await {
                     Ok(bytes) => results.extend(self.decode_index_copy(storage, &extent, &bytes).map(|_| Ok(()))),
                     Err(error) if error.kind == ErrorKind::Corruption => {}
                     Err(error) => return Err(error),

@@ -4,12 +4,14 @@ use std::collections::BTreeMap;
 
 use branchline_types::{Error, Key, Lsn, Result};
 
-use crate::format::index::Index;
+use super::Fetches;
 use crate::run::visit_runs;
-use crate::{Branch, KeyRange};
+use crate::{Branch, KeyRange, ReadClass};
 
 /// Bounds the memory of the indexes that are loaded together.
 const MAX_CONCURRENT_INDEXES: usize = 64;
+/// The second round reports the damage that the first has passed over.
+const MAX_FETCH_ROUNDS: usize = 2;
 
 fn get_group(key: &Key) -> Key {
     Key { block: 0, ..*key }
@@ -36,20 +38,33 @@ impl Branch {
             let runs = view.runs.iter().filter(|run| run.descriptor.start_lsn < max_lsn);
             let runs: Vec<_> = runs.filter(|run| run.descriptor.keys.overlaps_range(keys)).cloned().collect();
             visit_runs(&runs, |run| run.load_directory(storage)).await?;
-            let mut index_extents = Vec::new();
+            let mut mixed_partitions = Vec::new();
             for run in &runs {
                 let directory = run.load_directory(storage).await?;
                 for partition in run.find_partitions(directory, keys) {
                     if get_group(&partition.first_key) == get_group(&partition.last_key) {
                         record_key(partition.last_key.min(keys.last));
                     } else {
-                        index_extents.push(run.get_index_extent(directory, partition));
+                        mixed_partitions.push((run, directory, partition));
                     }
                 }
             }
-            for extents in index_extents.chunks(MAX_CONCURRENT_INDEXES) {
-                for index in storage.load_sections::<Index>(extents.to_vec()).await? {
-                    index.iterate_keys(keys).for_each(&mut record_key);
+            // Like a read, this uses the copy of an index whose layer is lost.
+            for partitions in mixed_partitions.chunks(MAX_CONCURRENT_INDEXES) {
+                let (mut fetches, mut missing_partitions) = (Fetches::new(ReadClass::Scan), partitions.to_vec());
+                for round_index in 0.. {
+                    missing_partitions.retain(|&(run, directory, partition)| {
+                        let index = fetches.find_index(storage, run, directory, partition);
+                        index.iter().flat_map(|index| index.iterate_keys(keys)).for_each(&mut record_key);
+                        index.is_none()
+                    });
+                    if missing_partitions.is_empty() {
+                        break;
+                    } else if round_index == MAX_FETCH_ROUNDS {
+                        return Err(Error::unavailable(format!("a merge has replaced the runs with {keys:?}")));
+                    }
+                    missing_partitions.iter().for_each(|(run, ..)| fetches.hold_run(run));
+                    fetches.fetch_missing(&self.state).await?;
                 }
             }
             max_lsn = max_lsn.min(branch.start_lsn);

@@ -10,6 +10,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 
 use super::Job;
 use super::job::{convert_join_error, retry_request};
+use crate::ReadClass;
 use crate::format::block::Block;
 use crate::format::history::HistorySegment;
 use crate::format::index::Index;
@@ -34,7 +35,7 @@ impl Source {
         let task = storage.runtime.spawn(async move {
             match self {
                 Self::Nearest => retry_request(|| reader.read_transient_extent(&extent)).await,
-                Self::ObjectStore => retry_request(|| reader.read_stored_extent(&extent)).await,
+                Self::ObjectStore => retry_request(|| reader.read_stored_extent(&extent, ReadClass::Background)).await,
             }
         });
         async { task.await.map_err(convert_join_error)? }

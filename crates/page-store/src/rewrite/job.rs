@@ -22,6 +22,14 @@ pub(crate) enum JobKind {
     Merge,
     /// A bulk load or a repair. The database waits for it, so it is not paced.
     Foreground,
+    /// Like `Foreground`, but it uses the spool as a flush does.
+    SortedLoad,
+}
+
+impl JobKind {
+    pub fn uses_spool(self) -> bool {
+        matches!(self, Self::Flush | Self::SortedLoad)
+    }
 }
 
 pub(crate) struct Job {

@@ -94,7 +94,7 @@ impl<'a> Merge<'a> {
         let is_cleaning = run.descriptor.start_lsn < self.retention.horizon;
         let min_layer_bytes = match self.job.kind {
             // Each run of a bulk load ends with one short layer, and the load would wait for their reads one by one.
-            JobKind::Foreground => 0,
+            JobKind::Foreground | JobKind::SortedLoad => 0,
             _ => self.job.branch.get_tuning().layer_bytes / MIN_LAYER_FRACTION,
         };
         let mut indexes: BTreeSet<_> =

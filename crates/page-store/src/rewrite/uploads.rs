@@ -62,20 +62,20 @@ impl<'a> Uploads<'a> {
         let (job, objects) = (self.job, self.job.objects.clone());
         let (branch, node) = (&job.branch, &job.branch.shard.node);
         // Nothing after a spooled object can be published before it.
-        let prefers_spool = job.kind == JobKind::Flush
+        let prefers_spool = job.kind.uses_spool()
             && (!self.spooled_objects.is_empty() || branch.view.load().runs.iter().any(|run| !run.is_uploaded()));
         let pacer = match job.kind {
             // Directories and index copies are small, and the job's result waits for them.
             _ if prefers_spool || object.name.kind != ObjectKind::Layer => None,
             JobKind::Flush => Some(&node.flush_pacer),
             JobKind::Merge => Some(&node.merge_pacer),
-            JobKind::Foreground => None,
+            JobKind::Foreground | JobKind::SortedLoad => None,
         };
         let task = job.block_on(async {
             if let Some(pacer) = pacer {
                 pacer.wait_for_turn(bytes.len(), || branch.has_backlog()).await;
             }
-            if job.kind == JobKind::Flush {
+            if job.kind.uses_spool() {
                 return Ok(tokio::spawn(upload_or_spool(objects, object, bytes, prefers_spool)));
             }
             let permit = node.reserve_upload(object.cacheable_bytes as usize).await?;

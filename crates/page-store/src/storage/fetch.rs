@@ -37,11 +37,12 @@ struct Request {
 pub(super) struct ChunkReads {
     requests: Mutex<HashMap<ChunkKey, Request>>,
     chunk_permits: Semaphore,
+    class: ReadClass,
 }
 
 impl ChunkReads {
-    pub fn new(max_chunk_count: usize) -> Arc<Self> {
-        Arc::new(Self { requests: Mutex::default(), chunk_permits: Semaphore::new(max_chunk_count) })
+    pub fn new(max_chunk_count: usize, class: ReadClass) -> Arc<Self> {
+        Arc::new(Self { requests: Mutex::default(), chunk_permits: Semaphore::new(max_chunk_count), class })
     }
 
     fn forget_requests(&self, extent: &Extent) {
@@ -151,7 +152,7 @@ impl Storage {
         self.runtime.spawn(async move {
             let chunk_count = get_chunk_indexes(&extent.range).len() as u32;
             let _permits = reads.chunk_permits.acquire_many(chunk_count.max(MIN_CHARGED_CHUNKS)).await;
-            let result = storage.read_stored_extent(&extent).await;
+            let result = storage.read_stored_extent(&extent, reads.class).await;
             let Ok(bytes) = result.clone() else {
                 reads.forget_requests(&extent);
                 return drop(sender.send(result));

@@ -14,9 +14,9 @@ use quick_cache::sync::Cache;
 
 use super::disk_cache::{CHUNK_BYTES, ChunkKey, get_chunk_indexes};
 use super::{Extent, Storage};
-use crate::PageStore;
 use crate::format::object_name::ObjectName;
 use crate::preload::MAX_CONCURRENT_PRELOADS;
+use crate::{PageStore, ReadClass};
 
 /// 16 GB of chunks, in about 40 MB of memory.
 const MAX_TRACKED_CHUNKS: u64 = 1 << 18;
@@ -53,8 +53,8 @@ impl Storage {
     async fn download_chunks(self: &Arc<Self>, path: &Path, object_id: u128, indexes: &[u32]) -> Option<()> {
         let (storage, first_index) = (self.clone(), indexes[0]);
         let start = u64::from(first_index) * u64::from(CHUNK_BYTES);
-        let bytes =
-            self.read_object(path, Some(start..start + indexes.len() as u64 * u64::from(CHUNK_BYTES))).await.ok()?;
+        let range = start..start + indexes.len() as u64 * u64::from(CHUNK_BYTES);
+        let bytes = self.read_object(path, Some(range), ReadClass::Background).await.ok()?;
         self.runtime.spawn_blocking(move || storage.cache_chunks(object_id, first_index, &bytes)).await.ok()?;
         indexes.iter().all(|&index| self.disk_cache.retain_chunk((object_id, index))).then_some(())
     }

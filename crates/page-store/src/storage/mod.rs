@@ -12,12 +12,13 @@ use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::Arc;
 
-use branchline_objects::classify_not_found;
+use branchline_objects::ReadPriority;
 use branchline_types::{BranchId, Error, ErrorKind, Result, ShardId};
 use bytes::Bytes;
+use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use object_store::path::Path;
-use object_store::{GetOptions, ObjectStore, ObjectStoreExt};
+use object_store::{ObjectStore, ObjectStoreExt};
 use serde::Serialize;
 use tokio::runtime::Handle;
 
@@ -39,7 +40,7 @@ use crate::format::section::{SectionAddress, StoredRecord, append_record, decode
 use crate::manifest_reader::read_manifest;
 use crate::metrics::Metrics;
 use crate::read::{CachedValue, ValueKey};
-use crate::{Config, ManifestPointer};
+use crate::{Config, ManifestPointer, ReadClass};
 
 const MAX_SUSPECT_OBJECTS: usize = 16_384;
 /// One page of a listing. After that many names of other shards, a request for the next shard costs no more.
@@ -103,9 +104,9 @@ impl Storage {
             spool: Spool::create_spool(cache_directory, config.spool_mb.map(|size| size.saturating_mul(MEGABYTE)))?,
             suspect_objects: quick_cache::sync::Cache::new(MAX_SUSPECT_OBJECTS),
             object_directory: None,
-            urgent_reads: ChunkReads::new(MAX_URGENT_CHUNKS),
-            background_reads: ChunkReads::new(MAX_BACKGROUND_CHUNKS),
-            readahead_reads: ChunkReads::new(MAX_URGENT_CHUNKS),
+            urgent_reads: ChunkReads::new(MAX_URGENT_CHUNKS, ReadClass::Demand),
+            background_reads: ChunkReads::new(MAX_BACKGROUND_CHUNKS, ReadClass::Background),
+            readahead_reads: ChunkReads::new(MAX_URGENT_CHUNKS, ReadClass::Scan),
             runtime: Handle::current(),
             metrics: Metrics::default(),
         })
@@ -157,29 +158,18 @@ impl Storage {
         })
     }
 
-    pub async fn read_object(&self, path: &Path, range: Option<Range<u64>>) -> Result<Bytes> {
+    pub async fn read_object(&self, path: &Path, range: Option<Range<u64>>, class: ReadClass) -> Result<Bytes> {
         self.metrics.object_reads.inc();
-        let options = GetOptions::new().with_range(range.clone());
-        let bytes = match self.objects.get_opts(path, options).await {
-            Ok(response) => response.bytes().await.map_err(convert_error)?,
-            // A range beyond the end of a truncated object fails with no distinct error, and must not look transient.
-            Err(object_store::Error::Generic { .. })
-                if let Some(range) = range
-                    && self.objects.head(path).await.is_ok_and(|object| object.size <= range.start) =>
-            {
-                Bytes::new()
-            }
-            Err(object_store::Error::NotFound { .. }) => return Err(classify_not_found(&*self.objects, path).await),
-            Err(error) => return Err(convert_error(error)),
-        };
+        let priority = if class == ReadClass::Background { ReadPriority::Background } else { ReadPriority::Foreground };
+        let bytes = branchline_objects::read_object(&*self.objects, path, range, priority).await?;
         self.metrics.object_read_bytes.inc_by(bytes.len() as u64);
         Ok(bytes)
     }
 
     /// Bypasses the caches. The result is shorter than the extent if the object is truncated.
-    pub async fn read_stored_extent(&self, extent: &Extent) -> Result<Bytes> {
+    pub async fn read_stored_extent(&self, extent: &Extent, class: ReadClass) -> Result<Bytes> {
         let range = extent.range.start.into()..extent.range.end.into();
-        let result = self.read_object(&extent.object.get_path(extent.branch), Some(range)).await;
+        let result = self.read_object(&extent.object.get_path(extent.branch), Some(range), class).await;
         result.inspect_err(|error| self.record_damage(extent.object, error))
     }
 
@@ -196,7 +186,7 @@ impl Storage {
         let range = extent.range.clone();
         match self.runtime.spawn_blocking(move || storage.disk_cache.read_range(object_id, &range)).await {
             Ok(Some(bytes)) => Ok(bytes.into()),
-            _ => self.read_stored_extent(extent).await,
+            _ => self.read_stored_extent(extent, ReadClass::Background).await,
         }
     }
 
@@ -206,11 +196,13 @@ impl Storage {
         pointer: &ManifestPointer,
         known_snapshot: Option<Arc<Snapshot>>,
     ) -> Result<Manifest> {
-        read_manifest(branch, pointer, known_snapshot, |path| async move { self.read_object(&path, None).await }).await
+        let read_object = |path| async move { self.read_object(&path, None, ReadClass::Demand).await };
+        read_manifest(branch, pointer, known_snapshot, read_object).await
     }
 
-    pub async fn read_record<T: StoredRecord>(&self, branch: BranchId, name: ObjectName) -> Result<T> {
-        Self::decode_record_object(branch, name, &self.read_object(&name.get_path(branch), None).await?)
+    pub async fn read_record<T: StoredRecord>(&self, name: ObjectName, path: &Path) -> Result<T> {
+        let bytes = self.read_object(path, None, ReadClass::Demand).await?;
+        T::decode_object(name.id, &bytes).map_err(|error| error.add_context(path))
     }
 
     pub fn decode_record_object<T: StoredRecord>(branch: BranchId, name: ObjectName, bytes: &[u8]) -> Result<T> {
@@ -224,8 +216,13 @@ impl Storage {
     }
 
     pub async fn write_object(&self, branch: BranchId, name: ObjectName, bytes: Bytes) -> Result<()> {
+        let paths = std::iter::once(name.get_path(branch)).chain(name.get_copy_path(branch));
+        try_join_all(paths.map(|path| self.write_path(path, bytes.clone()))).await.map(drop)
+    }
+
+    pub async fn write_path(&self, path: Path, bytes: Bytes) -> Result<()> {
         let byte_count = bytes.len() as u64;
-        self.objects.put(&name.get_path(branch), bytes.into()).await.map_err(Error::unavailable)?;
+        self.objects.put(&path, bytes.into()).await.map_err(Error::unavailable)?;
         self.metrics.object_writes.inc();
         self.metrics.object_written_bytes.inc_by(byte_count);
         Ok(())
@@ -260,8 +257,11 @@ impl Storage {
     /// Succeeds for objects that are already absent.
     pub async fn delete_objects(&self, branch: BranchId, names: Vec<ObjectName>) -> Result<()> {
         // MinIO's reply to a request that names an object twice cannot be parsed.
-        let paths = stream::iter(BTreeSet::from_iter(names)).map(move |name| Ok(name.get_path(branch)));
-        let mut results = self.objects.delete_stream(paths.boxed());
+        let names = BTreeSet::from_iter(names).into_iter();
+        let paths = stream::iter(
+            names.flat_map(move |name| name.get_copy_path(branch).into_iter().chain([name.get_path(branch)])),
+        );
+        let mut results = self.objects.delete_stream(paths.map(Ok).boxed());
         while let Some(result) = results.next().await {
             match result {
                 Ok(_) | Err(object_store::Error::NotFound { .. }) => self.metrics.object_deletions.inc(),
@@ -289,6 +289,8 @@ impl Storage {
                 skipped_count = 0;
             }
         }
+        // Both copies of a directory have one name.
+        names.dedup();
         Ok(names)
     }
 }

@@ -55,6 +55,7 @@ async fn a_cold_read_needs_no_damaged_object_below_its_image() {
         let lsn = flush_blocks(&root, 0..200, Delta, 10).await;
         let expected = read_blocks(&root, 50..60, lsn).await;
         cluster.objects.delete(&object.location).await.unwrap();
+        cluster.delete_directory_copy(&object.location).await;
         let (node, root) = cluster.start_root(&config).await;
         assert_eq!(read_blocks(&root, 50..60, lsn).await, expected);
         assert_eq!(node.shard.receive_damage_report().await, ROOT);
@@ -149,6 +150,7 @@ async fn a_damaged_run_is_never_served_and_is_rebuilt_from_the_last_good_state()
         let lsn = flush_blocks(&root, 0..200, Delta, 10).await;
         let expected = read_blocks(&root, 0..200, lsn).await;
         damage_object(&cluster, &object.location, &good_object.location, damage).await;
+        cluster.delete_directory_copy(&object.location).await;
 
         let (node, root) = cluster.start_root(&config).await;
         let error = read_blocks(&root, 0..200, lsn).await.unwrap_err();
@@ -261,6 +263,25 @@ async fn a_damaged_manifest_is_replaced_by_its_copy() {
         damage_object(&cluster, &manifest, &cluster.list_objects(ROOT, "run").await[0].location, damage).await;
         let (_node, reopened_root) = cluster.start_root(&config).await;
         assert_eq!(read_blocks(&reopened_root, 0..10, lsn).await, read_blocks(&root, 0..10, lsn).await);
+    }
+}
+
+#[tokio::test]
+async fn a_damaged_directory_is_replaced_by_its_copy_and_both_are_restored() {
+    for damage in DAMAGES {
+        let (cluster, config) = (Cluster::default(), Config::default());
+        let (_node, root) = cluster.start_root(&config).await;
+        let lsn = flush_blocks(&root, 0..10, Image, 100).await;
+        let expected = read_blocks(&root, 0..10, lsn).await;
+        let path = cluster.list_objects(ROOT, "run").await.remove(0).location;
+        // An earlier release wrote no copy.
+        cluster.delete_directory_copy(&path).await;
+        assert!(root.scrub_copies(0..=u128::MAX).await.unwrap().is_empty());
+        damage_object(&cluster, &path, &cluster.list_objects(ROOT, "layer").await[0].location, damage).await;
+        let (_node, root) = cluster.start_root(&config).await;
+        assert_eq!(read_blocks(&root, 0..10, lsn).await, expected);
+        assert_eq!(root.restore_from_copies(&list_damages(&root).await[0]).await, Ok(true));
+        assert!(list_damages(&root).await.is_empty());
     }
 }
 

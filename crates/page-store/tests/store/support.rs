@@ -107,6 +107,11 @@ impl Cluster {
         self.list_objects(branch, "layer").await.iter().map(|object| object.size).sum()
     }
 
+    /// Does nothing unless `path` is a directory's.
+    pub async fn delete_directory_copy(&self, path: &object_store::path::Path) {
+        object_store::ObjectStoreExt::delete(&*self.objects, &format!("{path}-copy").into()).await.unwrap();
+    }
+
     pub async fn list_objects(&self, branch: BranchId, extension: &str) -> Vec<ObjectMeta> {
         let objects: Vec<_> = self.objects.list(Some(&branch.get_object_prefix().into())).try_collect().await.unwrap();
         objects.into_iter().filter(|object| object.location.extension() == Some(extension)).collect()

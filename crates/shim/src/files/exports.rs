@@ -186,7 +186,7 @@ export_functions! {
             Some(Descriptor::Relation(relation)) => {
                 let file = BorrowedFd::borrow_raw(descriptor);
                 let buffers = &mut [IoSliceMut::new(slice::from_raw_parts_mut(buffer.cast(), count))];
-                convert_result(transfer_at_cursor(file, |offset| relation.read_pages(file, buffers, offset)))
+                convert_result(transfer_at_cursor(file, |offset| relation.read_copy_source(file, buffers, offset)))
             }
             Some(Descriptor::Local(local_file)) => {
                 let file = BorrowedFd::borrow_raw(descriptor);

@@ -180,6 +180,19 @@ impl RelationFile {
         })
     }
 
+    /// For the copy of a database directory. Storage repeats that from its own pages, and its ingest would stop at one that it
+    /// cannot read. So the statement fails first, also if the cache has that page.
+    pub fn read_copy_source(self, file: BorrowedFd, buffers: &mut [IoSliceMut], offset: u64) -> CallResult<usize> {
+        if offset == 0
+            && !is_in_recovery()
+            && let Some(block_count) = self.inspect_file(file, |block_count| block_count > 0)?
+        {
+            let keys = (0..block_count).map(|block| self.get_key(block));
+            use_page_reader(|reader| reader.check_stored_pages(keys, &CurrentProcess))?;
+        }
+        self.read_pages(file, buffers, offset)
+    }
+
     pub fn prefetch_pages(self, file: BorrowedFd, offset: u64, byte_count: u64) -> CallResult<()> {
         if IGNORES_NEXT_ADVICE.swap(false, Relaxed) {
             return Ok(());

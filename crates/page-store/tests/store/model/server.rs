@@ -83,8 +83,12 @@ impl Server {
     }
 
     async fn load_record(&self, branch: &Branch, lsn: Lsn, record: &LogRecord) -> Result<()> {
+        if record.deleted_range.is_some() {
+            let mut batch = WriteBatch::default();
+            self.add_changes(&mut batch, lsn, record);
+            return branch.load_sorted_batches(lsn, 0, futures::stream::iter([Ok(batch)])).await;
+        }
         let load = branch.begin_bulk_load(lsn);
-        record.deleted_range.iter().for_each(|range| load.delete_range(range.clone()));
         let writes = record.changes.chunks(50).map(|changes| async {
             let mut writer = load.create_writer();
             for (key, change) in changes.iter().filter(|(key, _)| self.filter.contains_page(key)) {

@@ -74,6 +74,7 @@ impl Model {
             for object in self.cluster.list_objects(id, extension).await {
                 if random.random_ratio(1, 3) {
                     self.cluster.objects.delete(&object.location).await.unwrap();
+                    self.cluster.delete_directory_copy(&object.location).await;
                 }
             }
         }
