@@ -8,7 +8,8 @@
 **Cause.** Reads had no limit and no order. Those in the store's queue were hedged, timed out and were sent again.
 
 **Fix.** Each node has an adaptive limit for each endpoint, and orders the waiting reads: the database with the fewest running reads first, and background work
-at a quarter of one database's share. A refused read keeps its permit for 100 ms.
+at a quarter of one database's share. A refused read keeps its permit for 100 ms. With that alone, 513 requests still waited in the store, because
+each of a starting node's requests read the cluster's marker itself. They now share one read.
 
 |Option|Why not|
 |---|---|

@@ -8,7 +8,7 @@
 
 **Fix.** After a 5xx or an aborted response, `read_object` reads the object ten more times, in pairs between pairs of reads of a neighbor, each
 as one attempt. The object is damaged only if it always fails and the neighbor never does. The neighbor is of the same kind, and is read for the same length
-if it is large enough. Timeouts, 429 and failed connections prove nothing. Manifests and directories then use their second copies.
+if it is large enough. Timeouts, 429 and failed connections prove nothing. Manifests and directories then use their second copies, and archiving continues after an unreadable last object.
 
 |Option|Why not|
 |---|---|
@@ -17,4 +17,4 @@ if it is large enough. Timeouts, 429 and failed connections prove nothing. Manif
 
 **Cost.** A failed read takes over 2 s longer. If every neighbor of its kind is unreadable too, it is still taken for an outage.
 
-**Tests.** `layer_that_the_object_store_cannot_read_is_rebuilt`, and `object_is_damaged_only_if_it_always_fails_while_its_neighbor_never_does`.
+**Tests.** `layer_that_the_object_store_cannot_read_is_rebuilt`, `other_database_commits_while_the_store_cannot_read_last_archive_object`, and `object_is_damaged_only_if_it_always_fails_while_its_neighbor_never_does`.

@@ -649,7 +649,7 @@ def assert_unchanged_table_survives_lost_layer(context, has_catalog_change):
         run_query(uri, "VACUUM pg_class")
     flush_until_merge(cluster, uri)  # Otherwise that merge could replace the layer before its loss.
     earlier_layers = bucket.list_layers()
-    catalog_changes = ["ALTER TABLE items ALTER id SET STATISTICS 10", "ALTER TABLE items SET (fillfactor = 90)"]
+    catalog_changes = ["GRANT SELECT ON ALL TABLES IN SCHEMA public TO PUBLIC"]
     run_query(
         uri, "INSERT INTO orders VALUES (1)", "INSERT INTO items VALUES (1)", *catalog_changes * has_catalog_change
     )
@@ -691,7 +691,7 @@ def check_lost_layer_fails_no_read_of_an_unchanged_table(context):
 
 @define_case(timeout_seconds=300)
 def check_lost_layer_with_catalog_pages_fails_no_read_of_an_unchanged_table(context):
-    """The same, but the layer also has changes of the catalog rows of `items`, whose pages other tables share."""
+    """The same, but the layer also has a `GRANT`, which changes a page of `pg_class`."""
     assert_unchanged_table_survives_lost_layer(context, has_catalog_change=True)
 
 

@@ -100,11 +100,14 @@ async fn read_once(objects: &dyn ObjectStore, path: &Path, range: Option<Range<u
     }
 }
 
-/// Returns the largest objects beside `path`. They are of its kind if it has peers, since a fault can depend on size or name.
+/// Returns the largest objects near `path`. They are of its kind if it has peers, since a fault can depend on size or name.
 async fn list_witnesses(objects: &dyn ObjectStore, path: &Path) -> Option<Vec<ObjectMeta>> {
-    let listing = objects.list(path.parent().as_ref()).take(MAX_LISTED_NAMES);
-    let mut witnesses: Vec<_> = listing.try_collect().await.ok()?;
-    witnesses.retain(|witness| witness.location != *path && witness.size > 0);
+    let (mut prefix, mut witnesses) = (path.clone(), Vec::<ObjectMeta>::new());
+    while witnesses.is_empty() {
+        prefix = prefix.parent()?;
+        witnesses = objects.list(Some(&prefix)).take(MAX_LISTED_NAMES).try_collect().await.ok()?;
+        witnesses.retain(|witness| witness.location != *path && witness.size > 0);
+    }
     let is_peer = |witness: &ObjectMeta| witness.location.extension() == path.extension();
     if witnesses.iter().any(is_peer) {
         witnesses.retain(is_peer);

@@ -6,9 +6,9 @@ use std::sync::Arc;
 
 use branchline_metadata::Metadata;
 use branchline_metadata::records::{ArchiveExtent, ArchiveRecord, LogCursor};
-use branchline_objects::classify_not_found;
+use branchline_objects::{ReadPriority, read_object};
 use branchline_postgres_format::{SegmentSize, Xid};
-use branchline_types::{BranchId, Error, Lsn, Result};
+use branchline_types::{BranchId, Error, ErrorKind, Lsn, Result};
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, future, stream};
 use object_store::path::Path;
@@ -147,13 +147,13 @@ impl Archive {
     }
 
     /// Cleanup can delete an object after a reader has loaded the record that names it. It updates the record first.
-    async fn explain_missing_object(&self, extent: &ArchiveExtent) -> Error {
+    async fn explain_damage(&self, extent: &ArchiveExtent, damage: Error) -> Error {
         let path = self.get_path(extent);
         match self.metadata.get_required::<ArchiveRecord>(&self.branch).await {
             Ok(record) if extent.object_end < record.deleted_below => {
                 Error::unavailable(format!("cleanup deleted archive object {path} during the read"))
             }
-            Ok(_) => classify_not_found(&*self.objects, &path).await,
+            Ok(_) => damage,
             Err(error) => error,
         }
     }
@@ -162,9 +162,9 @@ impl Archive {
     pub(super) async fn read_frames(&self, extent: &ArchiveExtent) -> Result<Bytes> {
         let path = self.get_path(extent);
         let range = extent.byte_range.clone();
-        let compressed = match self.objects.get_range(&path, range.clone()).await {
-            Err(object_store::Error::NotFound { .. }) => return Err(self.explain_missing_object(extent).await),
-            result => result.map_err(Error::unavailable)?,
+        let compressed = match read_object(&*self.objects, &path, Some(range.clone()), ReadPriority::Foreground).await {
+            Err(error) if error.kind == ErrorKind::Corruption => return Err(self.explain_damage(extent, error).await),
+            result => result?,
         };
         // An object that is truncated between two frames would decode without an error.
         if compressed.len() as u64 != range.end - range.start {
