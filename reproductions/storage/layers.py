@@ -649,7 +649,11 @@ def assert_unchanged_table_survives_lost_layer(context, has_catalog_change):
         run_query(uri, "VACUUM pg_class")
     flush_until_merge(cluster, uri)  # Otherwise that merge could replace the layer before its loss.
     earlier_layers = bucket.list_layers()
-    catalog_changes = ["GRANT SELECT ON ALL TABLES IN SCHEMA public TO PUBLIC"]
+    # The rows keep the catalog pages out of the block with the ingest state, which has a second copy.
+    catalog_changes = [
+        "GRANT SELECT ON ALL TABLES IN SCHEMA public TO PUBLIC",
+        "INSERT INTO items SELECT generate_series(1, 2000)",
+    ]
     run_query(
         uri, "INSERT INTO orders VALUES (1)", "INSERT INTO items VALUES (1)", *catalog_changes * has_catalog_change
     )
