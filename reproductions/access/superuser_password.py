@@ -1,8 +1,18 @@
-"""A password that the superuser has replaced stays invalid."""
+"""A password of the superuser opens only its targets, and stays invalid once it is replaced."""
 
 from psycopg.conninfo import conninfo_to_dict, make_conninfo
 
-from reproductions.harness import assert_equal, define_case, require_equal, run_query, try_query
+from reproductions.harness import (
+    assert_equal,
+    assert_true,
+    define_case,
+    kill_processes,
+    require_equal,
+    run_query,
+    try_query,
+    try_statement,
+)
+from reproductions.support.access import create_token
 from reproductions.support.databases import CLUSTER_FLAGS
 
 
@@ -29,3 +39,80 @@ def check_comment_on_superuser_does_not_restore_replaced_password(context):
     # The first login attempt of the role, with any password, makes the agent compare the comment.
     try_query(make_conninfo(uri, password="wrong-password"), "SELECT 1")
     assert_equal("valid passwords", list_valid_passwords(uri, passwords), ["current"])
+
+
+def list_opened_targets(password, uris):
+    """uris maps a label to a URI. Return the labels of those that accept password."""
+    return [label for label, uri in uris.items() if list_valid_passwords(uri, {label: password})]
+
+
+def get_password(uri):
+    return conninfo_to_dict(uri)["password"]
+
+
+@define_case(timeout_seconds=90)
+def check_uri_of_test_branch_opens_only_that_branch(context):
+    """Trigger: the password of an administrator's URI for a test branch is used with other routes."""
+    cluster = context.start_cluster(*CLUSTER_FLAGS)
+    uris = {"main": cluster.create_database("shop"), "writes": cluster.get_uri("shop", endpoint="writes")}
+    cluster.require_command("branch", "create", "shop/test")
+    cluster.require_command("branch", "create", "shop/child", "--from", "test")
+    cluster.require_command(*create_token(cluster, "ci", "branches"), "branch", "create", "shop/owned")
+    uris |= {name: cluster.get_uri(f"shop/{name}") for name in ("test", "child", "owned")}
+    for name in ("main", "test"):
+        run_query(uris[name], "SELECT 1")
+        uris[f"direct {name}"] = cluster.get_compute(f"shop/{name}")["direct_uri"]
+    production_password = get_password(uris["writes"])
+    assert_equal(
+        "targets of production's password",
+        list_opened_targets(production_password, uris),
+        ["main", "writes", "test", "child", "direct main", "direct test"],
+    )
+    if context.should_inject_fault:
+        expected_targets = {"test": ["test", "direct test"], "direct test": ["test", "direct test"], "owned": ["owned"]}
+        for label, expected in expected_targets.items():
+            assert_equal(f"targets of {label}", list_opened_targets(get_password(uris[label]), uris), expected)
+            assert_true(production_password not in uris[label], f"the URI of {label} has production's password")
+
+
+@define_case(timeout_seconds=120)
+def check_uri_of_test_branch_lasts_until_password_changes(context):
+    """Trigger: a swap, a crash, a reset and a move of writes, then ALTER ROLE and a rotation."""
+    cluster = context.start_cluster(*CLUSTER_FLAGS)
+    cluster.create_database("shop")
+    cluster.require_command("branch", "create", "shop/test")
+    uri = cluster.get_uri("shop/test")
+    connection = context.open_connection(uri)
+
+    def list_opened_routes(password):
+        uris = {"gateway": uri, "direct": cluster.get_compute("shop/test")["direct_uri"]}
+        return list_opened_targets(password, uris)
+
+    def require_login(step):
+        assert_equal(f"login after {step}", try_query(uri, "SELECT 1"), [(1,)])
+        assert_equal(f"routes after {step}", list_opened_routes(get_password(uri)), ["gateway", "direct"])
+
+    if context.should_inject_fault:
+        cluster.require_command("swap", "shop/test")
+        assert_equal("direct login", try_query(cluster.get_compute("shop/test")["direct_uri"], "SELECT 1"), [(1,)])
+        assert_equal("open connection after swap", try_statement(connection, "SELECT 1"), [(1,)])
+        compute = cluster.get_compute("shop/test")
+        kill_processes(cluster.list_server_processes(compute))
+        cluster.wait_for_compute("shop/test", compute["pid"])
+        assert_equal("open connection after crash", try_statement(connection, "SELECT 1"), [(1,)])
+        cluster.require_command("branch", "reset", "shop/test")
+        require_login("reset")
+    run_query(uri, "ALTER ROLE postgres PASSWORD 'other-password'")
+    direct_uri = cluster.get_compute("shop/test")["direct_uri"]
+    assert_equal("direct login after ALTER ROLE", list_valid_passwords(direct_uri, {"uri": get_password(uri)}), [])
+    assert_equal("routes after ALTER ROLE", list_opened_routes(get_password(uri)), [])
+    for _ in range(2):
+        previous_password = get_password(uri)
+        cluster.require_command("database", "rotate-password", "shop")
+        uri = cluster.get_uri("shop/test")
+        assert_equal("direct login", try_query(cluster.get_compute("shop/test")["direct_uri"], "SELECT 1"), [(1,)])
+        require_login("rotation")
+        assert_equal("routes of the previous password", list_opened_routes(previous_password), [])
+    if context.should_inject_fault:
+        cluster.require_command("endpoint", "set", "shop", "writes", "--branch", "test")
+        require_login("the move of writes")

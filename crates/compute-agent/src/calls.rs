@@ -7,7 +7,7 @@ use axum::Router;
 use branchline_compute_shared::{FILL_WAL_PAGE_SQL, WriteFence};
 use branchline_log::{GetSavedCommit, GetWriterCommit};
 use branchline_rpc::RpcRouter;
-use branchline_rpc::calls::access::ListRoleMemberships;
+use branchline_rpc::calls::access::{GetBranchVerifier, ListRoleMemberships};
 use branchline_rpc::calls::agent::*;
 use branchline_rpc::calls::archiving::CheckArchiveTimeline;
 use branchline_rpc::calls::conditional::{Conditional, WaitForConditionalCalls};
@@ -19,6 +19,7 @@ use branchline_types::{Error, Result};
 use tokio::time::timeout;
 
 use crate::agent::Agent;
+use crate::branch_password::check_branch_password;
 use crate::catalog_lease::GrantCatalogLease;
 use crate::compute::StandbyRequest;
 use crate::endpoint_state::run_conditional_change;
@@ -94,6 +95,13 @@ pub fn build_routes(agent: &Arc<Agent>) -> Router {
                 apply_password_rotation(&agent.cluster.records, branch, &server.admin).await?;
             }
             server.admin.get_role_verifier(&role).await
+        })
+        .add_handler(|agent, GetBranchVerifier { branch, role }| async move {
+            let (records, server) = (&agent.cluster.records, &agent.get_unreleased_primary(branch).await?.server);
+            match records.databases.get_record(&branch.get_database()) {
+                Some(database) if database.superuser == role => check_branch_password(records, branch, server).await,
+                _ => Ok(None),
+            }
         })
         .add_handler(|agent, RevokeStaleLogin { branch }| async move {
             revoke_stale_login(&agent.cluster.records, branch, &agent.get_primary(branch).await?.server, true).await

@@ -23,6 +23,7 @@ mod agent;
 mod archiving;
 mod backpressure;
 mod branch_metrics;
+mod branch_password;
 mod cache_memory;
 mod calls;
 mod catalog_lease;

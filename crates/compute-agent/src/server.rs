@@ -50,7 +50,7 @@ pub struct SharedServerGuard {
     shared: Arc<SharedServer>,
     cache_reservation: Option<Reservation>,
     _task: AbortOnDropHandle<()>,
-    _backup_wait: Option<AbortOnDropHandle<()>>,
+    _login_tasks: Vec<AbortOnDropHandle<()>>,
 }
 
 impl SharedServerGuard {
@@ -58,7 +58,7 @@ impl SharedServerGuard {
         table: RouteTable,
         database: &DatabaseRecord,
         local_service: Option<impl Future<Output = ()> + Send + 'static>,
-        backup_wait: Option<AbortOnDropHandle<()>>,
+        login_tasks: Vec<AbortOnDropHandle<()>>,
         shared: Arc<SharedServer>,
         cache_reservation: Option<Reservation>,
     ) -> Self {
@@ -77,7 +77,7 @@ impl SharedServerGuard {
                 }
             }
         });
-        Self { shared, cache_reservation, _task: AbortOnDropHandle::new(task), _backup_wait: backup_wait }
+        Self { shared, cache_reservation, _task: AbortOnDropHandle::new(task), _login_tasks: login_tasks }
     }
 }
 

@@ -161,7 +161,8 @@ impl ServerFactory {
             shared.enable_read_rounds(read_lsn);
         }
         shared.set_has_access_rules(database.access_rules.is_some())?;
-        let backup_wait = hold_direct_logins(records, branch, &shared)?;
+        let mut login_tasks = vec![crate::branch_password::follow_branch_password(records, branch, &shared)?];
+        login_tasks.extend(hold_direct_logins(records, branch, &shared)?);
         if branch_record.allows_outbound {
             shared.allow_outbound()?;
         }
@@ -189,7 +190,7 @@ impl ServerFactory {
             route_table.clone(),
             &database,
             local_service,
-            backup_wait,
+            login_tasks,
             shared.clone(),
             reservation,
         );

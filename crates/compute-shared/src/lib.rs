@@ -26,6 +26,7 @@
 //! # }
 //! ```
 
+mod branch_password;
 mod commit_times;
 mod configuration_files;
 mod duties;
@@ -57,6 +58,7 @@ mod wal_service;
 #[cfg(test)]
 mod testing;
 
+pub use branch_password::{BranchLogin, VerifierCheck, derive_verifier, verify_scram_proof};
 pub use configuration_files::{
     AUTO_CONFIGURATION_PATH, CONFIGURATION_PATH, CONFIGURATION_PATHS, append_checksum, strip_checksum,
 };

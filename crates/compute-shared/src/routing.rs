@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 use zerocopy::FromBytes;
 
 use crate::SharedServer;
+use crate::branch_password::BranchLogin;
 use crate::duties::Duties;
 use crate::sync::{ClosedFlag, Notifier, load_words, store_words};
 
@@ -33,6 +34,7 @@ pub struct Routing {
     pub(crate) duties: Duties,
     /// Only gateways evaluate the rules, so other hosts must not connect directly.
     pub has_access_rules: bool,
+    pub branch_login: Option<BranchLogin>,
 }
 
 /// What a branch refuses after the read-write endpoint has left it. One route version passes through these in order.

@@ -160,6 +160,7 @@ impl SharedServer {
             closing_version: 0,
             duties: Default::default(),
             has_access_rules: false,
+            branch_login: None,
         };
         header.routing.store_routing(&routing)?;
         DirBuilder::new()

@@ -1,9 +1,9 @@
-//! Rotates the superuser's password, which all branches of a database share.
+//! The superuser's passwords: the one that all branches of a database share, and one for each branch that derives from it.
 
 use std::time::Duration;
 
-use branchline_metadata::Transaction;
-use branchline_metadata::records::{ComputeRecord, DatabaseRecord, PasswordRotation};
+use branchline_metadata::records::{BranchRecord, ComputeRecord, DatabaseRecord, EndpointRecord, PasswordRotation};
+use branchline_metadata::{Transaction, Versioned};
 use branchline_rpc::calls::endpoint_state::ApplyPasswordRotation;
 use branchline_types::{BranchId, Result, ResultExt, Secret};
 use futures::StreamExt;
@@ -17,6 +17,23 @@ const MAX_CONCURRENT_CALLS: usize = 64;
 
 pub fn generate_password() -> Secret {
     Secret::new(format!("{:032x}", rand::random::<u128>()))
+}
+
+/// Returns the superuser's password for a URI of `branch`. Only a branch that has had `writes` reveals the one of production.
+pub async fn select_uri_password(
+    controller: &Controller,
+    database: &DatabaseRecord,
+    branch: &BranchRecord,
+    endpoints: &[Versioned<EndpointRecord>],
+) -> Result<Secret> {
+    let has_had_writes = |endpoint: &Versioned<EndpointRecord>| {
+        !endpoint.is_read_only && (endpoint.branch == branch.id || endpoint.read_only_branches.contains(&branch.id))
+    };
+    // The agents and gateways of release 0.2.0 know only one password.
+    if endpoints.iter().any(has_had_writes) || !controller.metadata.is_latest_format_in_force().await? {
+        return Ok(branch.get_superuser_password(database));
+    }
+    Ok(branch.derive_branch_password(database))
 }
 
 /// Returns once no running server accepts the previous password. Every other server applies the rotation as it starts.

@@ -142,6 +142,7 @@ async fn describe_branches(
         let servers = assignment.iter().flat_map(|compute| compute.iterate_specs());
         let host_mismatches =
             servers.flat_map(|spec| controller.dependencies.describe_mismatches(branch, &spec.node)).collect();
+        let password = crate::passwords::select_uri_password(controller, database, branch, &endpoints).await?;
         views.push(api::Branch {
             name: branch.name.clone(),
             database: database.name.clone(),
@@ -162,11 +163,7 @@ async fn describe_branches(
             compute: running_computes.get(&branch.id).map(|(compute, backpressure)| api::Compute {
                 node: compute.node.to_string(),
                 pid: compute.pid,
-                direct_uri: format_direct_uri(
-                    (&database.superuser, branch.get_superuser_password(database)),
-                    &compute.address,
-                    branch.id,
-                ),
+                direct_uri: format_direct_uri((&database.superuser, password), &compute.address, branch.id),
                 started_at: compute.started_at,
                 postgres_version: compute.postgres_version.clone(),
                 ignored_settings: compute.ignored_settings.clone(),

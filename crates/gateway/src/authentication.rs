@@ -1,6 +1,7 @@
 //! A client's SCRAM exchange. A local gateway passes it to a cluster gateway, so it never gets a role's verifier before
 //! a client has proved the password.
 
+use branchline_rpc::calls::access::GetBranchVerifier;
 use branchline_rpc::calls::agent::GetRoleVerifier;
 use tokio::time::{Instant, timeout_at};
 
@@ -67,7 +68,9 @@ impl Gateway {
                 let mut client = SaslClient { peer, deadline: compute_deadline() };
                 let (mechanism, client_first) = client.offer_mechanisms(binding).await?;
                 let (exchange, server_first) = ServerExchange::start(verifier, binding, &mechanism, &client_first)?;
-                exchange.verify_proof(&client.exchange_message(authentication::SASL_CONTINUE, &server_first).await?)?
+                let client_final = client.exchange_message(authentication::SASL_CONTINUE, &server_first).await?;
+                let role = get_login_names(parameters).0;
+                run_while_connected(peer, self.verify_proof(cluster, route, role, exchange, &client_final)).await?
             }
             Upstream::Uplink(uplink) => {
                 let mut client = SaslClient { peer, deadline: compute_deadline() };
@@ -89,6 +92,30 @@ impl Gateway {
         messages.put_authentication(authentication::SASL_FINAL, server_final.as_bytes());
         peer.send_messages(messages.put_authentication(authentication::OK, &[])).await?;
         Ok(Some(keys))
+    }
+
+    /// A branch's own route also accepts the password for that branch alone. An endpoint does not, because it can move.
+    pub(crate) async fn verify_proof(
+        &self,
+        cluster: &Cluster,
+        route: &Route,
+        role: &[u8],
+        exchange: ServerExchange,
+        client_final: &[u8],
+    ) -> SqlResult<Option<(RoleKeys, String)>> {
+        let outcome = exchange.verify_proof(client_final)?;
+        if outcome.is_some() || !matches!(route, Route::Branch(_)) {
+            return Ok(outcome);
+        }
+        let role = &*String::from_utf8_lossy(role);
+        let fetch = |target: Target| async move {
+            Ok(cluster.call_agent(&target, &GetBranchVerifier { branch: target.branch, role: role.to_owned() }).await?)
+        };
+        let text = self.run_with_retries(route, LoginStep::CallAgent, fetch).await?;
+        match text.and_then(|text| Verifier::parse_text(text.expose_value())) {
+            Some(verifier) => exchange.replace_verifier(verifier).verify_proof(client_final),
+            None => Ok(None),
+        }
     }
 
     pub(crate) async fn fetch_verifier(

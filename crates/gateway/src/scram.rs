@@ -51,7 +51,7 @@ fn decode_text(message: &[u8]) -> SqlResult<&str> {
     str::from_utf8(message).map_err(|_| build_malformed_error())
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct Verifier {
     iteration_count: u32,
     /// In base64.
@@ -117,7 +117,7 @@ impl ServerExchange {
     }
 
     /// Returns the server's final message, or `None` if the proof is wrong.
-    pub fn verify_proof(self, client_final: &[u8]) -> SqlResult<Option<(RoleKeys, String)>> {
+    pub fn verify_proof(&self, client_final: &[u8]) -> SqlResult<Option<(RoleKeys, String)>> {
         let (without_proof, proof) = decode_text(client_final)?.rsplit_once(",p=").ok_or_else(build_malformed_error)?;
         let proof = decode_key(proof).ok_or_else(build_malformed_error)?;
         let transcript = format!("{},{without_proof}", self.transcript);
@@ -127,7 +127,12 @@ impl ServerExchange {
             return Ok(None);
         }
         let server_final = format_server_final(&self.verifier, &transcript);
-        Ok(Some((RoleKeys { client_key, verifier: self.verifier }, server_final)))
+        Ok(Some((RoleKeys { client_key, verifier: self.verifier.clone() }, server_final)))
+    }
+
+    /// Returns the exchange for another password of the role. Only a `verifier` with the same salt can match a proof.
+    pub fn replace_verifier(self, verifier: Verifier) -> Self {
+        Self { verifier, ..self }
     }
 }
 

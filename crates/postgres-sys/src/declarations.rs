@@ -272,6 +272,9 @@ declare_postgres_interface! {
         PGC_S_OVERRIDE: GucSource;
         PGC_S_SESSION: GucSource;
         PGC_USERSET: GucContext;
+        PG_SASL_EXCHANGE_CONTINUE: c_int;
+        PG_SASL_EXCHANGE_FAILURE: c_int;
+        PG_SASL_EXCHANGE_SUCCESS: c_int;
         PG_WAIT_LOCK: u32;
         PROCESS_UTILITY_SUBCOMMAND: ProcessUtilityContext;
         PROCOID: c_int;
@@ -423,6 +426,8 @@ declare_postgres_interface! {
         RETURNED_HEAP_BLOCK_OFFSET = "offsetof(IndexScanDescData, xs_heaptid.ip_blkid)";
         RETURN_SET_INFO_SIZE = "sizeof(ReturnSetInfo)";
         RMGR_DATA_SIZE = "sizeof(RmgrData)";
+        SASL_EXCHANGE_METHOD_OFFSET = "offsetof(pg_be_sasl_mech, exchange)";
+        SASL_INIT_METHOD_OFFSET = "offsetof(pg_be_sasl_mech, init)";
         SCAN_KEY_ARGUMENT_OFFSET = "offsetof(ScanKeyData, sk_argument)";
         SCAN_KEY_COLUMN_OFFSET = "offsetof(ScanKeyData, sk_attno)";
         SCAN_KEY_FLAGS_OFFSET = "offsetof(ScanKeyData, sk_flags)";
@@ -643,6 +648,7 @@ declare_postgres_interface! {
         config_real { variable: *mut double }
         dlist_head {}
         dlist_node { prev: *mut dlist_node, next: *mut dlist_node }
+        pg_be_sasl_mech {}
         sigjmp_buf {}
         sigset_t {}
         text {}
@@ -774,6 +780,7 @@ declare_postgres_interface! {
         needs_fmgr_hook: needs_fmgr_hook_type;
         object_access_hook: object_access_hook_type;
         pgWalUsage: WalUsage;
+        pg_be_scram_mech: pg_be_sasl_mech;
         pgstat_track_counts: bool;
         planner_hook: planner_hook_type;
         proc_exit_inprogress: bool;

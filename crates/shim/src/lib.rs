@@ -27,6 +27,7 @@ mod agent_login;
 mod agent_slots;
 mod allowed_extensions;
 mod backend;
+mod branch_password;
 mod bulk_writes;
 mod catalog_scan;
 mod client_address;

@@ -339,6 +339,11 @@ impl AdminSessions {
     /// Returns `None` for an absent role, and for one without a current SCRAM verifier.
     pub async fn get_role_verifier(&self, role: &str) -> Result<Option<Secret>> {
         self.has_new_client.store(true, Ordering::Relaxed);
+        self.read_role_verifier(role).await
+    }
+
+    /// Like [`Self::get_role_verifier`], but no client is logging in.
+    pub async fn read_role_verifier(&self, role: &str) -> Result<Option<Secret>> {
         let query = format!(
             "SELECT to_json(ARRAY(SELECT coalesce(rolpassword, '') FROM pg_authid \
             WHERE rolname = {} AND coalesce(rolvaliduntil >= now(), true)))",

@@ -20,7 +20,8 @@ use tokio_postgres::types::Type;
 pub use self::conditional::run_conditional_change;
 use crate::admin::{AdminSessions, convert_sql_error, query_json, roll_back_prepared_transactions};
 use crate::agent::Agent;
-
+use crate::branch_password::check_branch_password;
+use crate::server::Server;
 use crate::superuser_password::apply_password_rotation;
 
 /// Enough for a million sequences or roles.
@@ -46,7 +47,7 @@ pub fn build_routes(agent: &Arc<Agent>) -> Router {
             run_conditional_change(&agent, call.branch, &revisions, async |server| {
                 logins::replace_logins(&agent, &server.admin, &call).await?;
                 // The source was read before any rotation that has finished since.
-                apply_password_rotation(&agent.cluster.records, call.branch, &server.admin).await
+                update_passwords(&agent, call.branch, server).await
             })
             .await
         })
@@ -88,10 +89,15 @@ pub fn build_routes(agent: &Arc<Agent>) -> Router {
                     cache.get_record(&database).filter(|record| record.get_rotation_number() >= min_number)
                 })
                 .await;
-            apply_password_rotation(&agent.cluster.records, branch, &*get_admin(&agent, branch).await?).await
+            update_passwords(&agent, branch, &agent.get_primary(branch).await?.server).await
         })
         .into_routes(&agent.cluster.context.cluster_secret)
         .layer(DefaultBodyLimit::max(MAX_REQUEST_BYTES))
+}
+
+async fn update_passwords(agent: &Agent, branch: BranchId, server: &Server) -> Result<()> {
+    apply_password_rotation(&agent.cluster.records, branch, &server.admin).await?;
+    check_branch_password(&agent.cluster.records, branch, server).await.map(drop)
 }
 
 async fn get_admin(agent: &Agent, branch: BranchId) -> Result<Arc<AdminSessions>> {

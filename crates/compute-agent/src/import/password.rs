@@ -1,27 +1,12 @@
 //! Gives the role of the import's URI a login at the cutover, without undoing what the source has done to it since the start.
 
-use aws_lc_rs::{hmac, pbkdf2};
-use base64::Engine;
-use base64::prelude::BASE64_STANDARD;
 use branchline_rpc::calls::import::{PasswordState, SetRolePassword};
 use branchline_types::{Result, Secret};
 use postgres_protocol::escape::{escape_identifier, escape_literal};
 use postgres_protocol::password::{md5, scram_sha_256};
 
 use crate::admin::{AdminSessions, convert_sql_error};
-
-/// Returns `None` if `verifier` is no SCRAM verifier.
-fn is_scram_verifier_of(verifier: &str, password: &str) -> Option<bool> {
-    let ["SCRAM-SHA-256", iteration_count, salt, _, server_key] = Vec::from_iter(verifier.split(['$', ':']))[..] else {
-        return None;
-    };
-    // Like PostgreSQL, it takes a password with prohibited characters as it is.
-    let password = stringprep::saslprep(password).unwrap_or(password.into());
-    let (salt, mut key) = (BASE64_STANDARD.decode(salt).ok()?, [0; 32]);
-    pbkdf2::derive(pbkdf2::PBKDF2_HMAC_SHA256, iteration_count.parse().ok()?, &salt, password.as_bytes(), &mut key);
-    let key = hmac::Key::new(hmac::HMAC_SHA256, &key);
-    Some(hmac::verify(&key, b"Server Key", &BASE64_STANDARD.decode(server_key).ok()?).is_ok())
-}
+use crate::branch_password::is_verifier_of;
 
 pub async fn check_role_password(admin: &AdminSessions, role: &str, password: &Secret) -> Result<PasswordState> {
     // The history starts at a commit, also if no password is set.
@@ -32,8 +17,7 @@ pub async fn check_role_password(admin: &AdminSessions, role: &str, password: &S
     );
     let row = admin.open_session().await?.query_typed_one(&query, &[]).await.map_err(convert_sql_error)?;
     let password = password.expose_value();
-    let is_current =
-        |verifier| is_scram_verifier_of(verifier, password).unwrap_or(verifier == md5(password.as_bytes(), role));
+    let is_current = |verifier| is_verifier_of(verifier, password) || verifier == md5(password.as_bytes(), role);
     Ok(match row.get(0) {
         None if row.get(1) => PasswordState::RoleIsAbsent,
         None => PasswordState::Unset,
@@ -49,17 +33,4 @@ pub async fn set_role_password(admin: &AdminSessions, call: &SetRolePassword) ->
     let command =
         if call.creates_role { format!("CREATE ROLE {role} SUPERUSER LOGIN") } else { format!("ALTER ROLE {role}") };
     admin.execute_statements(&format!("{command} PASSWORD {verifier}")).await
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn scram_verifier_matches_only_its_password() {
-        let verifier = scram_sha_256("pass\u{ad}word".as_bytes());
-        assert_eq!(is_scram_verifier_of(&verifier, "pass\u{ad}word"), Some(true));
-        assert_eq!(is_scram_verifier_of(&verifier, "other"), Some(false));
-        assert_eq!(is_scram_verifier_of(&md5(b"password", "role"), "password"), None);
-    }
 }

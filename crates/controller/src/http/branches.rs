@@ -16,6 +16,7 @@ use crate::controller::Controller;
 use crate::names::{find_branch, find_branch_without_waiting, find_database};
 use crate::operation_records::Operation;
 use crate::operations::run_operation;
+use crate::passwords::select_uri_password;
 use crate::request::RequestId;
 use crate::tokens::{self, Caller};
 use crate::{branches, needed_recoveries, restore, scheduled_jobs, schema_diff, swap, test_branches, uris, views};
@@ -267,7 +268,10 @@ async fn get_branch_uri(
             let role = options.role.as_deref().unwrap_or(BRANCH_OWNER_ROLE);
             (role, tokens::issue_login(&controller, token, branch_record.clone(), role).await?)
         }
-        None => (record.superuser.as_str(), branch_record.get_superuser_password(&record)),
+        None => {
+            let endpoints = controller.metadata.list_records(&record.id).await?;
+            (record.superuser.as_str(), select_uri_password(&controller, &record, &branch_record, &endpoints).await?)
+        }
     };
     let route = RouteName::Branch { database, branch: branch_record.value.name };
     Ok(Json(uris::build_gateway_uri(&controller, login, &route, &options)?))

@@ -26,7 +26,14 @@ const TICKET_LIFETIME: Duration = Duration::from_secs(60);
 const MAX_OPEN_EXCHANGES: usize = 4096;
 
 #[derive(Default)]
-pub struct OpenExchanges(Mutex<VecDeque<(u64, ServerExchange)>>);
+pub struct OpenExchanges(Mutex<VecDeque<OpenExchange>>);
+
+struct OpenExchange {
+    id: u64,
+    route: Route,
+    role: Vec<u8>,
+    exchange: ServerExchange,
+}
 
 impl Attachment {
     async fn check_login(&self, route: &Route, parameters: &StartupParameters) -> SqlResult<()> {
@@ -46,7 +53,8 @@ impl Attachment {
             let exchange_id = rand::random();
             let mut exchanges = self.exchanges.0.lock();
             exchanges.truncate(MAX_OPEN_EXCHANGES - 1);
-            exchanges.push_front((exchange_id, exchange));
+            let (route, role) = (call.route.clone(), get_login_names(&call.parameters).0.to_vec());
+            exchanges.push_front(OpenExchange { id: exchange_id, route, role, exchange });
             Ok((exchange_id, server_first))
         };
         Ok(start_exchange.await)
@@ -56,11 +64,13 @@ impl Attachment {
         self: Arc<Self>,
         call: FinishAuthentication,
     ) -> Result<SqlResult<Option<(RoleKeys, String)>>> {
-        let mut exchanges = self.exchanges.0.lock();
-        let index = exchanges.iter().position(|(id, _)| *id == call.exchange_id);
+        let entry = {
+            let mut exchanges = self.exchanges.0.lock();
+            exchanges.iter().position(|entry| entry.id == call.exchange_id).and_then(|index| exchanges.remove(index))
+        };
         let build_error = || Error::unavailable("the authentication was interrupted; connect again");
-        let (_, exchange) = index.and_then(|index| exchanges.remove(index)).ok_or_else(build_error)?;
-        let outcome = exchange.verify_proof(&call.client_final);
+        let OpenExchange { route, role, exchange, .. } = entry.ok_or_else(build_error)?;
+        let outcome = self.gateway.verify_proof(&self.cluster, &route, &role, exchange, &call.client_final).await;
         if matches!(outcome, Ok(None)) {
             self.gateway.metrics.authentication_failures.inc();
             tracing::info!(client = %self.address, token = self.token.name, "authentication failed at a local gateway");

@@ -12,6 +12,7 @@ use branchline_metadata::records::{
 };
 use branchline_metadata::{Metadata, Transaction};
 use branchline_node::{Listeners, NodeContext};
+use branchline_rpc::calls::access::GetBranchVerifier;
 use branchline_rpc::calls::agent::GetRoleVerifier;
 use branchline_rpc::calls::controller::EnsureCompute;
 use branchline_rpc::calls::gateway::{HoldConnections, HoldLimits, ServerAddress, SyncRoute};
@@ -152,6 +153,7 @@ impl Setup {
         let agent = RpcRouter::new(verifier).add_handler(|verifier, call: GetRoleVerifier| async move {
             Ok(["postgres", "app"].contains(&call.role.as_str()).then_some(verifier))
         });
+        let agent = agent.add_handler(|_, _: GetBranchVerifier| async { Ok(None) });
         let controller =
             RpcRouter::new(copy_server).add_handler(|(metadata, server), call: EnsureCompute| async move {
                 assign_server(&metadata, call.branch, server.clone()).await;

@@ -151,6 +151,13 @@ impl BranchRecord {
         let suffix = self.password_suffix.as_ref().map_or("", |suffix| suffix.expose_value());
         Secret::new(format!("{}{suffix}", database.superuser_password.expose_value()))
     }
+
+    /// Returns the superuser's second password, which opens only the branch with this name, and does not reveal the first.
+    pub fn derive_branch_password(&self, database: &DatabaseRecord) -> Secret {
+        let password = self.get_superuser_password(database);
+        let key = blake3::derive_key("branchline branch password v1", password.expose_value().as_bytes());
+        Secret::new(&blake3::keyed_hash(&key, format!("{}/{}", database.id, self.name).as_bytes()).to_hex()[..32])
+    }
 }
 
 /// Reserves the name of a branch that is not deleted.

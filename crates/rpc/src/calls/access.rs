@@ -1,6 +1,6 @@
 //! Calls for the enforcement of access rules.
 
-use branchline_types::{BranchId, DatabaseId};
+use branchline_types::{BranchId, DatabaseId, Secret};
 use serde::{Deserialize, Serialize};
 
 use crate::define_call;
@@ -12,6 +12,15 @@ pub struct ListRoleMemberships {
     pub role: String,
 }
 define_call!(ListRoleMemberships => Vec<String>);
+
+/// To a compute agent. Returns the verifier of the password that `role` has for `branch` alone, if it has a valid one. It has
+/// the salt of the role's stored verifier.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct GetBranchVerifier {
+    pub branch: BranchId,
+    pub role: String,
+}
+define_call!(GetBranchVerifier => Option<Secret>);
 
 /// To a gateway. Returns once it has cached `revision` of the database's record, or a later one.
 #[derive(Debug, Serialize, Deserialize)]
