@@ -3,16 +3,19 @@
 from psycopg.conninfo import conninfo_to_dict, make_conninfo
 
 from reproductions.harness import (
+    FIRST_PROXY_PORT,
     assert_equal,
     assert_true,
     define_case,
     kill_processes,
+    require_condition,
     require_equal,
     run_query,
     try_query,
     try_statement,
+    wait_until,
 )
-from reproductions.support.access import create_token
+from reproductions.support.access import create_token, start_local_gateway
 from reproductions.support.databases import CLUSTER_FLAGS
 
 
@@ -116,3 +119,21 @@ def check_uri_of_test_branch_lasts_until_password_changes(context):
     if context.should_inject_fault:
         cluster.require_command("endpoint", "set", "shop", "writes", "--branch", "test")
         require_login("the move of writes")
+
+
+@define_case(timeout_seconds=90)
+def check_uri_of_test_branch_works_with_channel_binding_and_local_gateway(context):
+    """Trigger: the password of a test branch's URI is used with production's route, through a local gateway."""
+    cluster = context.start_cluster(*CLUSTER_FLAGS, "--tls")
+    main_uri = cluster.create_database("shop")
+    cluster.require_command("branch", "create", "shop/test")
+    uri = cluster.get_uri("shop/test")
+    assert_equal("login", try_query(uri, "SELECT 1", channel_binding="require"), [(1,)])
+    start_local_gateway(context, cluster)
+    options = {"host": "127.0.0.1", "port": FIRST_PROXY_PORT, "sslmode": "disable"}
+    uris = {"main": make_conninfo(main_uri, **options), "test": make_conninfo(uri, **options)}
+    require_condition(wait_until(lambda: try_query(uris["main"], "SELECT 1") == [(1,)], 15), "no local gateway")
+    password, expected = (
+        (get_password(uri), ["test"]) if context.should_inject_fault else (get_password(main_uri), [*uris])
+    )
+    assert_equal("opened branches", list_opened_targets(password, uris), expected)
