@@ -2,9 +2,10 @@
 
 import os
 import random
+import re
 import subprocess
 
-from reproductions.harness import assert_equal, assert_true, define_case, require_condition, run_statement
+from reproductions.harness import assert_equal, assert_true, define_case, require_condition, run_query, run_statement
 from reproductions.support.databases import FAST_STORAGE_FLAGS
 from reproductions.support.shop import CREATE_ORDERS, Shop, get_target_time
 
@@ -234,3 +235,45 @@ def check_replaced_sequence_does_not_exhaust_its_replacement(context):
         shop.run_writes("DROP TABLE orders")
     shop.cluster.require_command("endpoint", "set", "shop", "writes", "--branch", "before")
     assert_equal("next ID", shop.run_writes("SELECT nextval('negative_ids')"), [(-900,)])
+
+
+@define_case(timeout_seconds=150)
+def check_move_repeats_no_id_after_function_switches_to_older_sequence(context):
+    """Trigger: after the fork, functions fill columns from sequences that both branches have. Control: tables are dropped."""
+    assign_id = """CREATE OR REPLACE FUNCTION assign_id() RETURNS trigger LANGUAGE plpgsql
+        AS $$ BEGIN NEW.id = nextval('{}'); RETURN NEW; END $$"""
+    create_trigger = "CREATE TRIGGER assignment BEFORE INSERT ON orders FOR EACH ROW EXECUTE FUNCTION assign_id()"
+    drop_default = "ALTER TABLE orders ALTER id DROP DEFAULT"
+    # Each schema has the statements before the fork, and those after it.
+    migrations = {
+        "by_default": (
+            ["""CREATE FUNCTION next_id() RETURNS bigint RETURN nextval('"Big"')"""],
+            ["ALTER TABLE orders ALTER id SET DEFAULT next_id()"],
+        ),
+        "by_trigger": (
+            [],
+            [assign_id.format('by_trigger."Big"'), create_trigger, "DROP SEQUENCE orders_id_seq CASCADE"],
+        ),
+        "by_text": ([drop_default, assign_id.format("ORDERS_ID_SEQ"), create_trigger], [assign_id.format('"Big"')]),
+    }
+    shop = Shop(context, *FAST_STORAGE_FLAGS)
+    insertion = "INSERT INTO orders (total) SELECT generate_series(1, 100) RETURNING id"
+    for schema, (statements, _) in migrations.items():
+        creation = f'CREATE SCHEMA {schema}; SET search_path = {schema}; CREATE SEQUENCE "Big" START 101'
+        shop.run_writes(creation, CREATE_ORDERS, *statements, insertion)
+    shop.cluster.require_command("branch", "create", "shop/before")
+    for schema, (_, statements) in migrations.items():
+        control = [insertion, "DROP TABLE orders", """SELECT setval('"Big"', 500)"""]
+        shop.run_writes(
+            f"SET search_path = {schema}", *[*statements, insertion] if context.should_inject_fault else control
+        )
+    refused_schemas = []
+    while (result := shop.move_writes("before")).exit_code == 3 and len(refused_schemas) < len(migrations):
+        sequence = re.search(r"the new branch uses ((\w+)\.\w+);", result.error["message"])
+        assert_true(sequence, f"the refusal names no sequence: {result}")
+        refused_schemas.append(sequence[2])
+        run_query(shop.get_branch_uri("before"), f"SELECT setval('{sequence[1]}', 200)")
+    assert_equal(f"exit code of {result}", result.exit_code, 0)
+    next_ids = {schema: min(shop.run_writes(f"SET search_path = {schema}", insertion))[0] for schema in migrations}
+    assert_equal("next IDs", next_ids, dict.fromkeys(migrations, 201))
+    assert_equal("refusals", sorted(refused_schemas), sorted(migrations) if context.should_inject_fault else [])

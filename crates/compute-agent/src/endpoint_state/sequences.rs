@@ -27,6 +27,7 @@ const DATABASE_LOCKS_QUERY: &str = "SELECT to_json(ARRAY(
     UNION ALL
     SELECT json_build_array(objid::int8, format('open transaction of backend %s', pid))
     FROM held JOIN pg_stat_activity USING (pid) WHERE state = 'idle in transaction'))";
+const FUNCTION_USES_QUERY: &str = include_str!("function_uses.sql");
 const LOCK_TIMEOUT: Duration = Duration::from_secs(1);
 const LOCK_POLL_INTERVAL: Duration = Duration::from_millis(100);
 const LOCK_CONDITION: &str = "oid IN (SELECT relation FROM pg_locks
@@ -62,11 +63,12 @@ fn build_sequences_query(mode: SequenceReadMode) -> String {
     let lock_condition = if mode == SequenceReadMode::SkipLocked { LOCK_CONDITION } else { "false" };
     let [columns_query, default_columns_query] = ["true", "deptype = 'i'"].map(build_column_hashes_query);
     format!(
-        "WITH definitions AS MATERIALIZED (
+        "WITH function_uses AS MATERIALIZED ({FUNCTION_USES_QUERY}), definitions AS MATERIALIZED (
             SELECT oid::int8, oid::regclass::text AS name, hashtextextended(oid::regclass::text, 0) AS name_hash,
                 ARRAY({columns_query}) AS column_hashes, ARRAY({default_columns_query}) AS default_column_hashes, seqstart AS start_value,
                 seqincrement AS increment, seqmin AS min_value, seqmax AS max_value, seqcycle AS is_cyclic,
-                relpersistence = 'u' AS is_unlogged, {lock_condition} AS is_locked
+                relpersistence = 'u' AS is_unlogged,
+                (SELECT coalesce(hashes -> seqrelid::text, '[]') FROM function_uses) AS function_hashes, {lock_condition} AS is_locked
             FROM pg_sequence JOIN pg_class ON oid = seqrelid WHERE relpersistence IN ({persistences}))
         SELECT to_json(ARRAY(SELECT to_json(sequences) FROM (
             SELECT definitions.*, coalesce(last_value, 0) AS last_value, is_called IS TRUE AS is_called

@@ -312,17 +312,11 @@ impl<'a> SourcePositions<'a> {
                     true => !kept_keys.contains(key),
                     false => sequence.default_column_hashes.is_empty() && !kept_default_keys.contains(key),
                 };
-                let position = (sequence.last_value, true);
+                // The source has never had one that the target created after their fork.
                 is_replaceable
-                    // The source has never had one that the target created after their fork.
                     && self.is_shared_oid(key.1)
                     && databases.contains(&key.0)
-                    && other.increment.signum() == sequence.increment.signum()
-                    && self.target.is_behind(*key, position)
-                    && self
-                        .positions
-                        .get(key)
-                        .is_none_or(|mark| get_progress(other, *mark) < get_progress(other, position))
+                    && self.would_repeat(*key, sequence)
             };
             let candidates = self.target.iterate_sequences().filter(can_be_replaced).take(MAX_NAMED_CANDIDATES);
             let names = Vec::from_iter(candidates.map(|(_, other)| other.name.to_string()));
@@ -334,6 +328,54 @@ impl<'a> SourcePositions<'a> {
                     database.name,
                     sequence.last_value,
                     names.join(" or ")
+                )));
+            }
+        }
+        Ok(())
+    }
+
+    /// Tells whether the target's sequence `key`, after its advance, can still issue a value that `sequence` has issued.
+    fn would_repeat(&self, key: SequenceKey, sequence: &Sequence) -> bool {
+        let (other, position) = (self.target.get_sequence(key), (sequence.last_value, true));
+        other.increment.signum() == sequence.increment.signum()
+            && self.target.is_behind(key, position)
+            && self.positions.get(&key).is_none_or(|mark| get_progress(other, *mark) < get_progress(other, position))
+    }
+
+    /// Refuses a used sequence of the source's `head` that a function or a column has gained through a function's text, if
+    /// the same one has lost a sequence that is behind it on the target.
+    pub fn check_function_replacements(&self, head: &[DatabaseSequences]) -> Result<()> {
+        let iterate_users = |sequence: &Sequence| {
+            Vec::from_iter(sequence.default_column_hashes.iter().chain(&sequence.function_hashes).copied()).into_iter()
+        };
+        let kept_uses: HashSet<_> = (self.iterate_matches(head))
+            .flat_map(|(key, _, sequence)| iterate_users(sequence).map(move |hash| (key, hash)))
+            .collect();
+        let mut lost_sequences = HashMap::<_, Vec<_>>::new();
+        for (key, sequence) in self.target.iterate_sequences() {
+            for hash in iterate_users(sequence).filter(|hash| !kept_uses.contains(&(key, *hash))) {
+                lost_sequences.entry((key.0, hash)).or_default().push(key);
+            }
+        }
+        for (database, sequence) in iterate_source_sequences(head) {
+            if !sequence.is_called || sequence.function_hashes.is_empty() {
+                continue;
+            }
+            let counterparts = self.list_current_counterparts(database, sequence);
+            let earlier_users: HashSet<_> =
+                counterparts.iter().flat_map(|key| iterate_users(self.target.get_sequence(*key))).collect();
+            let databases = self.list_database_counterparts(database.oid, Some(&database.name));
+            let new_users = sequence.function_hashes.iter().filter(|hash| !earlier_users.contains(hash));
+            let uses = new_users.flat_map(|hash| databases.iter().map(|oid| (*oid, *hash)));
+            let mut replaced_keys = uses.filter_map(|key| lost_sequences.get(&key)).flatten();
+            if let Some(key) = replaced_keys.find(|key| self.would_repeat(**key, sequence)) {
+                return Err(Error::refused(format!(
+                    "sequence {} in database {} has issued values up to {}, and a function uses it where the new branch uses {}; \
+                     advance that with setval on the new branch",
+                    sequence.name,
+                    database.name,
+                    sequence.last_value,
+                    self.target.get_sequence(*key).name
                 )));
             }
         }

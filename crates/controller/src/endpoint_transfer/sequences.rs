@@ -146,6 +146,7 @@ impl<'a> SequenceTransfer<'a> {
         self.record_error(history_result.add_context(|| "reading the history of the sequences"));
         self.record_error(head_result);
         self.record_error(positions.check_unknown_replacements(&head));
+        self.record_error(positions.check_function_replacements(&head));
         let target = positions.target;
         if let Some(&key) = positions.positions.keys().find(|key| target.get_sequence(**key).is_locked) {
             let sequence = target.describe_sequence(key);

@@ -151,6 +151,9 @@ pub struct Sequence {
     pub column_hashes: Vec<i64>,
     /// Those of `column_hashes` whose default or identity uses the sequence.
     pub default_column_hashes: Vec<i64>,
+    /// The hashes of the functions that call `nextval` with its name, and of the columns that those can fill.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub function_hashes: Vec<i64>,
     pub last_value: i64,
     /// `last_value` was issued. Otherwise it is the next value.
     pub is_called: bool,

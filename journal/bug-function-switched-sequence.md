@@ -1,0 +1,17 @@
+# A function's switch to an older sequence issued IDs again
+
+**Found by** a model-run audit of the documents, as the remainder of [a trigger's replaced sequence](bug-replaced-sequence-issued-ids-again.md).
+
+**Symptom.** After the fork, a default's function or a trigger began to fill a column from another sequence, which both branches have. The move of `writes` advanced
+only that one, and the column's earlier sequence issued committed IDs again. If a trigger's text had changed, the command did not even list it.
+
+**Cause.** Sequences were related only by names, OIDs and defaults.
+
+**Fix.** The agent also reports which functions name each sequence in `nextval`, and which columns those can fill. The move is refused if one function or column
+has gained a used sequence and lost another that is behind it. We rejected a refusal for every lost default beside a sequence without one: a `DROP TABLE` in an ORM's database would meet it.
+
+A sequence whose name a function computes, or that the application chooses, has no trace in the catalogs. It continues correctly itself, and is only listed.
+
+**Cost.** A new refusal, which `setval` ends, and a scan of the users' functions in each read of the sequences.
+
+**Test.** `move_repeats_no_id_after_function_switches_to_older_sequence`.
