@@ -1,5 +1,6 @@
 //! Handlers of the control calls.
 
+use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -33,6 +34,7 @@ use crate::switchover::{attempt_switch, preview_switch};
 use crate::{idleness, initialize, trial_server};
 
 const PENDING_COMMIT_TIMEOUT: Duration = Duration::from_secs(2);
+const STANDBY_WAIT_TIMEOUT: Duration = Duration::from_millis(500);
 
 async fn fence_writes(server: &Server, route_version: u64, open_transaction_timeout: Duration) -> Result<()> {
     server.shared.set_write_fence(route_version, WriteFence::NewTransactions)?;
@@ -42,8 +44,26 @@ async fn fence_writes(server: &Server, route_version: u64, open_transaction_time
     // The fence is what guarantees safety, so a failure to wait only makes it earlier.
     timeout(open_transaction_timeout, server.admin.wait_for_open_transactions()).await.ok();
     server.shared.set_write_fence(route_version, WriteFence::AllTransactions)?;
-    let build_error = |_| Error::unavailable(format!("the log did not finish a commit in {PENDING_COMMIT_TIMEOUT:?}"));
-    timeout(PENDING_COMMIT_TIMEOUT, server.wait_for_pending_commits()).await.map_err(build_error)
+    tokio::select! {
+        () = server.wait_for_pending_commits() => Ok(()),
+        _ = timeout(PENDING_COMMIT_TIMEOUT, end_standby_waits(server)) => {
+            Err(Error::unavailable(format!("the log did not finish a commit in {PENDING_COMMIT_TIMEOUT:?}")))
+        }
+    }
+}
+
+/// A user's synchronous standby may never answer, and the move must see each commit. A cancellation would acknowledge
+/// the commit without that standby, so the connection ends instead.
+async fn end_standby_waits(server: &Server) -> Infallible {
+    // A pipelined commit has the same wait event, and then the setting has the shim's value.
+    const STATEMENT: &str = "SELECT pg_terminate_backend(pid) FROM pg_stat_get_activity(NULL) \
+        WHERE wait_event = 'SyncRep' AND current_setting('synchronous_standby_names') <> 'branchline_log_servers'";
+    loop {
+        tokio::time::sleep(STANDBY_WAIT_TIMEOUT).await;
+        if let Err(error) = server.admin.run_task(STATEMENT).await {
+            tracing::warn!(%error, "the commits that wait for a synchronous standby were not ended");
+        }
+    }
 }
 
 pub fn build_routes(agent: &Arc<Agent>) -> Router {
