@@ -6,13 +6,13 @@ use std::time::Duration;
 
 use branchline_metadata::records::{ArchiveRecord, BranchRecord, DatabaseRecord, TokenGrantRecord};
 use branchline_metadata::{Revision, Transaction, Versioned};
-use branchline_types::{BranchId, Error, Result};
+use branchline_types::{BranchId, Error, Lsn, Result};
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
 
 use crate::api::Token;
-use crate::computes::is_database_deleted;
+use crate::branches::get_undelete_deadline;
 use crate::controller::Controller;
 use crate::storage_size::measure_branch_size;
 use crate::tokens::{Caller, TokenRecord, derive_grant_id};
@@ -50,22 +50,44 @@ pub fn list_needed_branches<'a>(branches: impl Iterator<Item = &'a BranchRecord>
 }
 
 /// Returns the measured bytes that count towards the limit of each token, after `change`.
-fn sum_token_storage(controller: &Controller, change: Option<LimitedChange>) -> HashMap<String, u64> {
+///
+/// While a deleted ancestor can be undeleted, only its share up to the last fork counts, as nothing counts of another deleted
+/// branch. Afterwards all of it does, because it is not freed, and repeated rewinds would otherwise evade the limit.
+async fn sum_token_storage(controller: &Controller, change: Option<LimitedChange>) -> Result<HashMap<String, u64>> {
     let branches = controller.branches.list_records(&());
-    let will_be_live = |branch: &&BranchRecord| match change {
+    let will_be_live = |branch: &BranchRecord| match change {
         Some(change) => change.added == branch.id || is_live(branch) && change.removed != Some(branch.id),
         None => is_live(branch),
     };
-    let needed_ids = list_needed_branches(branches.iter().map(|branch| &branch.value).filter(will_be_live));
-    let mut totals = HashMap::new();
-    for branch in branches.iter().filter(|branch| needed_ids.contains(&branch.id)) {
-        if let Some((owner, size)) = branch.owner.as_ref().zip(controller.branch_sizes.get_record(&branch.id))
-            && !is_database_deleted(controller, branch.id)
-        {
-            *totals.entry(owner.clone()).or_default() += size.byte_count;
+    let mut needed_lsns = HashMap::<_, Lsn>::new();
+    for branch in branches.iter().map(|branch| &branch.value).filter(|branch| will_be_live(branch)) {
+        let forks = branch.ancestry.iter().map(|fork| (fork.branch, fork.position.lsn));
+        for (id, lsn) in forks.chain([(branch.id, Lsn::MAX)]) {
+            needed_lsns.entry(id).and_modify(|needed_lsn| *needed_lsn = lsn.max(*needed_lsn)).or_insert(lsn);
         }
     }
-    totals
+    let now = controller.clock.get_time();
+    let mut totals = HashMap::new();
+    for branch in &branches {
+        if let Some(&needed_lsn) = needed_lsns.get(&branch.id)
+            && let Some((owner, size)) = branch.owner.as_ref().zip(controller.branch_sizes.get_record(&branch.id))
+            && let Some(database) = controller.databases.get_record(&branch.id.get_database())
+            && database.deleted_at.is_none()
+        {
+            let mut byte_count = size.byte_count;
+            if needed_lsn != Lsn::MAX
+                && get_undelete_deadline(&database, branch).is_none_or(|deadline| now <= deadline)
+                && let Some(start) = branch.ancestry.first().map(|fork| fork.position.lsn)
+                && let Some(archive) = controller.metadata.get_record::<ArchiveRecord>(&branch.id).await?
+                && needed_lsn < archive.end.position.lsn
+            {
+                let get_length = |end: Lsn| end.0.saturating_sub(start.0).max(1) as f64;
+                byte_count = (byte_count as f64 * get_length(needed_lsn) / get_length(archive.end.position.lsn)) as u64;
+            }
+            *totals.entry(owner.clone()).or_default() += byte_count;
+        }
+    }
+    Ok(totals)
 }
 
 /// Returns the changed grant if `is_exceeded` does not match `totals`.
@@ -86,7 +108,7 @@ pub async fn add_limits(
     let Some(token @ Token { name, .. }) = caller.get_limited_token() else { return Ok(transaction) };
     if let Some(max_bytes) = token.max_storage_bytes {
         let grant = controller.metadata.get_required::<TokenGrantRecord>(&derive_grant_id(token).to_string()).await?;
-        let totals = sum_token_storage(controller, Some(change));
+        let totals = sum_token_storage(controller, Some(change)).await?;
         if let Some(total) = totals.get(name).filter(|total| **total > max_bytes && change.removed.is_none()) {
             return Err(Error::refused(format!(
                 "the branches of token {name} need {total} bytes of storage, and its limit is {max_bytes}; see \
@@ -194,7 +216,7 @@ async fn update_storage_limits(
     }
     measurements
         .extend(stream::iter(listings).buffer_unordered(MAX_CONCURRENT_LISTINGS).try_collect::<Vec<_>>().await?);
-    let totals = sum_token_storage(controller, None);
+    let totals = sum_token_storage(controller, None).await?;
     for grant in &grants {
         if let Some(updated) = update_grant(grant, &totals) {
             controller
