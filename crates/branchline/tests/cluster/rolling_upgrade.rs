@@ -9,26 +9,77 @@ use branchline_types::{NodeName, Timestamp};
 use branchline_workload::{Outcome, verify_orders};
 use tokio::process::Command;
 
-use crate::harness::{PROGRAM, TestCluster, capture_output};
+use crate::harness::{PROGRAM, TestCluster, capture_output, connect_to_uri};
 use crate::orders::{start_orders, wait_for_commits};
+
+async fn upgrade_node(cluster: &TestCluster, name: &str) {
+    cluster.run_json(&["node", "drain", name]).await;
+    cluster.stop_node(name).await;
+    cluster.start_node(name).await;
+    let node = cluster.run_json(&["node", "undrain", name]).await;
+    assert_eq!(node["version"], env!("CARGO_PKG_VERSION"));
+}
 
 async fn upgrade_nodes(cluster: &TestCluster, role: Role) {
     for name in cluster.list_node_names(role) {
-        cluster.run_json(&["node", "drain", &name]).await;
-        cluster.stop_node(&name).await;
-        cluster.start_node(&name).await;
-        let node = cluster.run_json(&["node", "undrain", &name]).await;
-        assert_eq!(node["version"], env!("CARGO_PKG_VERSION"));
+        upgrade_node(cluster, &name).await;
     }
 }
 
-#[tokio::test]
-async fn upgrade_interrupts_no_transaction() {
+async fn start_previous_release() -> TestCluster {
     let cluster = TestCluster::create_stopped().await;
     let mut start = Command::new(std::env::var_os("BRANCHLINE_PREVIOUS_PROGRAM").unwrap_or(PROGRAM.into()));
     start.args(["cluster", "up", "--log-servers=4", "--gateways=2", "--controllers=2", "--cluster-dir"]);
     let output = capture_output(start.arg(cluster.get_directory())).await;
     assert_eq!(output.exit_code, Some(0), "{}", output.stderr);
+    cluster
+}
+
+/// Runs each kind of command that stores a request's outcome, reuses a name, runs a job or moves an endpoint.
+async fn check_commands(cluster: &TestCluster, round: usize) {
+    let count_rows = async |branch| cluster.run_sql(branch, "SELECT count(*) FROM orders").await;
+    cluster.run_json(&["branch", "create", "shop/test", "--replace"]).await;
+    cluster.run_sql("shop/test", "INSERT INTO orders VALUES (DEFAULT)").await;
+    cluster.run_json(&["branch", "delete", "shop/test"]).await;
+    cluster.run_json(&["branch", "undelete", "shop/test"]).await;
+    cluster.expect_failure(3, &["branch", "create", "shop/test"]).await;
+    assert_eq!(count_rows("shop/test").await, (round + 1).to_string());
+    cluster.run_json(&["branch", "reset", "shop/test"]).await;
+    assert_eq!(count_rows("shop/test").await, round.to_string());
+
+    let insertion = "WITH inserted AS (INSERT INTO orders VALUES (DEFAULT)) SELECT pg_current_xact_id()";
+    cluster.run_sql("shop", insertion).await;
+    let (branch, previous_branch) = (format!("round-{}", round + 1), format!("shop/round-{round}"));
+    let xid = cluster.run_sql("shop", insertion).await;
+    let source = if round == 0 { "shop/main" } else { &previous_branch };
+    cluster.run_json(&["revert", source, "--xid", &xid, "--apply"]).await;
+    let xid = cluster.run_sql("shop", insertion).await;
+    cluster.run_json(&["restore", source, "--before-xid", &xid, "--name", &branch, "--route=reads,writes"]).await;
+    assert_eq!(count_rows("shop").await, (round + 1).to_string());
+    let last_id = cluster.run_sql("shop", "SELECT last_value FROM orders_id_seq").await;
+    assert!(last_id.parse::<usize>().unwrap() >= 3 * (round + 1), "last_id={last_id} round={round}");
+}
+
+#[tokio::test]
+async fn commands_work_between_the_upgrades_of_nodes() {
+    let cluster = start_previous_release().await;
+    cluster.create_database("shop", &[]).await;
+    cluster.run_sql("shop", "CREATE TABLE orders (id serial PRIMARY KEY)").await;
+    cluster.run_json(&["branch", "create", "shop/earlier"]).await;
+    let earlier_uri = cluster.get_uri("shop/earlier").await;
+    upgrade_nodes(&cluster, Role::LogServer).await;
+    upgrade_nodes(&cluster, Role::PageServer).await;
+    let names = [Role::ComputeAgent, Role::Controller, Role::Gateway].map(|role| cluster.list_node_names(role));
+    for (round, name) in names.concat().iter().enumerate() {
+        upgrade_node(&cluster, name).await;
+        check_commands(&cluster, round).await;
+    }
+    connect_to_uri(&earlier_uri).await.unwrap();
+}
+
+#[tokio::test]
+async fn upgrade_interrupts_no_transaction() {
+    let cluster = start_previous_release().await;
     let traffic = start_orders(&cluster, "shop", &[]).await;
     let past_time = cluster.run_sql("shop", "SELECT clock_timestamp()").await;
 
