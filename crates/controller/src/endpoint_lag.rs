@@ -15,7 +15,9 @@ pub fn find_divergence_time(controller: &Controller, endpoint: &EndpointRecord) 
     }
     let periods = controller.writes_periods.list_records(&database);
     let mut divergence_time = controller.clock.get_time();
-    while branch != production {
+    let mut visited_ids = std::collections::HashSet::new();
+    // Concurrent replacements can close a cycle of parents.
+    while branch != production && visited_ids.insert(branch) {
         if let Some(period) =
             periods.iter().filter(|period| period.departed_branch == Some(branch)).max_by_key(|period| period.number)
         {

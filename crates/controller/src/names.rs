@@ -9,8 +9,9 @@ use branchline_metadata::records::{
 use branchline_metadata::{Record, Versioned};
 use branchline_types::{BranchId, DatabaseId, Error, NodeName, Result};
 
-use crate::api::{NAME_RULE, WRITES_BRANCH};
+use crate::api::{BRANCH_ID_SEPARATOR, NAME_RULE, WRITES_BRANCH};
 use crate::controller::Controller;
+use crate::reassigned_names::format_name_with_id;
 
 const MAX_NAME_BYTES: usize = 63;
 /// How long after its commit deadline requests wait for a move.
@@ -36,7 +37,11 @@ pub async fn find_database(controller: &Controller, name: &str) -> Result<Versio
     database.ok_or_else(|| Error::not_found(format!("database {name} does not exist; see `branchline database list`")))
 }
 
-/// Returns a branch that is not deleted. `name` may be [`WRITES_BRANCH`], which waits for the outcome of a pending move.
+pub fn remove_branch_id(name: &str) -> &str {
+    name.split_once(BRANCH_ID_SEPARATOR).map_or(name, |(plain_name, _)| plain_name)
+}
+
+/// Returns a branch that is not deleted. `name` may be `NAME@ID`, or [`WRITES_BRANCH`], which waits for the outcome of a pending move.
 pub async fn find_branch(
     controller: &Controller,
     database: &DatabaseRecord,
@@ -45,14 +50,16 @@ pub async fn find_branch(
     if name == WRITES_BRANCH {
         return get_live_branch(controller, wait_for_settled_writes(controller, database).await?.branch).await;
     }
-    validate_name("branch", name)?;
-    let key = (database.id, name.to_owned());
+    let plain_name = remove_branch_id(name);
+    validate_name("branch", plain_name)?;
+    let key = (database.id, plain_name.to_owned());
     let mut deleted_id = None;
     // A reset between the two reads gives the name to another branch.
     while let Some(record) = controller.metadata.get_record::<BranchNameRecord>(&key).await?
         && deleted_id != Some(record.id)
     {
         match controller.metadata.get_record::<BranchRecord>(&record.id).await? {
+            Some(branch) if name != plain_name && name != format_name_with_id(&branch) => break,
             Some(branch) if branch.deleted_at.is_none() => return Ok(branch),
             _ => deleted_id = Some(record.id),
         }

@@ -5,14 +5,14 @@ use std::sync::Arc;
 
 use branchline_metadata::records::{BranchRecord, DatabaseRecord};
 use branchline_metadata::{Transaction, Versioned};
-use branchline_types::{BranchId, Error, ErrorKind, ForkPoint, Result};
+use branchline_types::{BranchId, Error, ErrorKind, ForkPoint, Lsn, Result};
 
 use crate::api::{BRANCH_ID_SEPARATOR, Target};
 use crate::controller::Controller;
 use crate::targets;
 
-/// An XID or an LSN is compared on this many of the latest predecessors.
-const MAX_COMPARED_COUNT: usize = 4;
+/// A target that can differ on more predecessors is refused without a comparison.
+const MAX_COMPARED_COUNT: usize = 8;
 
 /// Returns the earlier branches with the name of `branch`, newest first. One may have been undeleted under another name.
 fn list_predecessors(controller: &Controller, branch: &BranchRecord) -> Vec<Arc<Versioned<BranchRecord>>> {
@@ -25,9 +25,35 @@ fn list_predecessors(controller: &Controller, branch: &BranchRecord) -> Vec<Arc<
     records
 }
 
+/// Returns the predecessors whose WAL at `lsn` is not that of `branch`. Every successor reuses their LSNs and XIDs, so it
+/// refuses `target` if not all of them can be compared.
+fn list_diverged_predecessors(
+    controller: &Controller,
+    database: &DatabaseRecord,
+    branch: &BranchRecord,
+    target: Target,
+    lsn: Lsn,
+) -> Result<Vec<Arc<Versioned<BranchRecord>>>> {
+    let mut predecessors = list_predecessors(controller, branch);
+    let now = controller.clock.get_time();
+    let is_purged = |original_id| {
+        database.get_undelete_deadline(branch.created_at) < now
+            || !predecessors.iter().any(|other| other.id == original_id)
+    };
+    if branch.find_log(lsn) == branch.id
+        && branch.created_at > targets::get_oldest_restorable_time(database, now)
+        && branch.original_id.is_some_and(is_purged)
+    {
+        return Err(build_refusal(controller, database, branch, target, None));
+    }
+    predecessors.retain(|other| other.find_log(lsn) != branch.find_log(lsn));
+    if predecessors.len() > MAX_COMPARED_COUNT {
+        return Err(build_refusal(controller, database, branch, target, Some(&predecessors[0])));
+    }
+    Ok(predecessors)
+}
+
 /// Refuses a `target` that meant another state on an earlier branch with the name of `branch`. On `branch` it is `fork`.
-///
-/// An XID or an LSN of the branch's own log is accepted, because every successor reuses those of its predecessors.
 pub async fn check_target(
     controller: &Controller,
     database: &DatabaseRecord,
@@ -35,26 +61,24 @@ pub async fn check_target(
     target: Target,
     fork: &ForkPoint,
 ) -> Result<()> {
-    let is_earlier = match target {
-        Target::Head | Target::Now => false,
-        Target::Time(time) => time < branch.created_at,
-        Target::Lsn(lsn) => branch.find_log(lsn) != branch.id,
+    let predecessors = match target {
+        Target::Head | Target::Now => return Ok(()),
         Target::BeforeXid(xid) => return check_xid(controller, database, branch, xid).await,
-    };
-    if !is_earlier {
-        return Ok(());
-    }
-    let mut predecessors = list_predecessors(controller, branch);
-    if let Target::Time(time) = target {
-        // Before its creation, a branch has its source's history. That counts for the first of a series of resets.
-        predecessors.retain(|other| {
-            (other.created_at <= time || Some(other.id) == branch.original_id)
-                && other.deleted_at.is_none_or(|deleted_at| time < deleted_at)
-        });
-        if predecessors.is_empty() && branch.original_id.is_some() {
-            return Err(build_refusal(controller, database, branch, target, None));
+        Target::Lsn(lsn) => list_diverged_predecessors(controller, database, branch, target, lsn)?,
+        Target::Time(time) if time >= branch.created_at => return Ok(()),
+        Target::Time(time) => {
+            let mut predecessors = list_predecessors(controller, branch);
+            // Before its creation, a branch has its source's history. That counts for the first of a series of resets.
+            predecessors.retain(|other| {
+                (other.created_at <= time || Some(other.id) == branch.original_id)
+                    && other.deleted_at.is_none_or(|deleted_at| time < deleted_at)
+            });
+            if predecessors.is_empty() && branch.original_id.is_some() {
+                return Err(build_refusal(controller, database, branch, target, None));
+            }
+            predecessors
         }
-    }
+    };
     for predecessor in predecessors.iter().take(MAX_COMPARED_COUNT) {
         let is_equal =
             match (Box::pin(targets::resolve_target(controller, database, predecessor, target)).await, target) {
@@ -72,33 +96,30 @@ pub async fn check_target(
     Ok(())
 }
 
-/// Refuses an `xid` whose commit `branch` has inherited, if an earlier branch with its name has another commit with it.
+/// Refuses `xid` if an earlier branch with the name of `branch` has another commit with it.
 pub async fn check_xid(
     controller: &Controller,
     database: &DatabaseRecord,
     branch: &BranchRecord,
     xid: u64,
 ) -> Result<()> {
-    let predecessors = list_predecessors(controller, branch);
-    if predecessors.is_empty() {
+    if !has_predecessor(controller, branch) {
         return Ok(());
     }
-    let commit = targets::find_commit(controller, database, branch, xid).await?;
-    let Some(lsn) = commit.map(|commit| commit.end.lsn).filter(|lsn| branch.find_log(*lsn) != branch.id) else {
-        return Ok(());
-    };
-    for predecessor in predecessors.iter().take(MAX_COMPARED_COUNT) {
-        let other_lsn = match Box::pin(targets::find_commit(controller, database, predecessor, xid)).await {
-            Err(error) if error.kind == ErrorKind::Refused => None,
-            result => result?.map(|commit| commit.end.lsn),
-        };
-        if other_lsn
-            .is_some_and(|other_lsn| (predecessor.find_log(other_lsn), other_lsn) != (branch.find_log(lsn), lsn))
-        {
-            return Err(build_refusal(controller, database, branch, Target::BeforeXid(xid), Some(predecessor)));
+    let Some(commit) = targets::find_commit(controller, database, branch, xid).await? else { return Ok(()) };
+    let target = Target::BeforeXid(xid);
+    for predecessor in list_diverged_predecessors(controller, database, branch, target, commit.end.lsn)? {
+        match Box::pin(targets::find_commit(controller, database, &predecessor, xid)).await {
+            Ok(Some(_)) => return Err(build_refusal(controller, database, branch, target, Some(&predecessor))),
+            Err(error) if error.kind != ErrorKind::Refused => return Err(error),
+            _ => {}
         }
     }
     Ok(())
+}
+
+fn has_predecessor(controller: &Controller, branch: &BranchRecord) -> bool {
+    branch.original_id.is_some() || !list_predecessors(controller, branch).is_empty()
 }
 
 fn build_refusal(
@@ -117,8 +138,11 @@ fn build_refusal(
         Some(_) => format!("`branchline branch undelete {path} --as NAME` returns the earlier branches, newest first"),
     };
     Error::refused(format!(
-        "branch {path} got its name at {}, and the state {target} differs on the branch that had that name before; {hint}",
-        branch.created_at
+        "branch {path} got its name at {}, and the state {target} can differ on a branch that had that name before; \
+        the current branch is {}/{}, and {hint}",
+        branch.created_at,
+        database.name,
+        format_name_with_id(branch)
     ))
 }
 
@@ -142,7 +166,12 @@ pub fn format_name_with_id(branch: &BranchRecord) -> String {
 
 /// Returns a name that selects the history of `branch`, which is live or has had `writes`.
 pub fn format_unique_name(controller: &Controller, branch: &BranchRecord) -> String {
-    if has_ambiguous_name(controller, branch) { format_name_with_id(branch) } else { branch.name.clone() }
+    let is_reassigned = branch.deleted_at.is_none() && has_predecessor(controller, branch);
+    if is_reassigned || has_ambiguous_name(controller, branch) {
+        format_name_with_id(branch)
+    } else {
+        branch.name.clone()
+    }
 }
 
 /// A child finds the successor of its parent by name. So before `renamed` gets another name, the children of its series of

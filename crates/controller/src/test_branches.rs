@@ -44,28 +44,28 @@ async fn check_test_branch(controller: &Controller, database: &DatabaseRecord, b
     )))
 }
 
-/// Refuses a `source` that descends from `replaced`, because each of the two would then reset from the other.
-async fn check_not_descendant(
+/// Tells whether the resets of `branch` and of its live parents lead to `ancestor`, which may be deleted.
+async fn is_descendant(
     controller: &Controller,
     database: &DatabaseRecord,
-    source: &BranchRecord,
-    replaced: &BranchRecord,
-) -> Result<()> {
-    let (mut parent, mut visited_ids) = (source.parent, HashSet::from([source.id]));
-    while let Some(id) = parent.filter(|id| source.id != replaced.id && visited_ids.insert(*id)) {
-        let ancestor = match names::find_live_successor(controller, database, id).await {
-            Err(error) if error.kind == ErrorKind::NotFound => break,
-            result => result?,
+    branch: &BranchRecord,
+    ancestor: &BranchRecord,
+) -> Result<bool> {
+    let (mut parent, mut visited_ids) = (branch.parent, HashSet::new());
+    while let Some(id) = parent.filter(|id| visited_ids.insert(*id)) {
+        parent = match names::find_live_successor(controller, database, id).await {
+            _ if id == ancestor.id => return Ok(true),
+            Ok(live) if live.id == ancestor.id => return Ok(true),
+            Ok(live) => live.parent,
+            Err(error) if error.kind == ErrorKind::NotFound => {
+                // The undeletion makes `ancestor` the successor of its earlier branches.
+                let record = controller.metadata.get_record::<BranchRecord>(&id).await?;
+                return Ok(record.is_some_and(|record| record.get_original_id() == ancestor.get_original_id()));
+            }
+            Err(error) => return Err(error),
         };
-        if ancestor.id == replaced.id {
-            return Err(Error::refused(format!(
-                "branch {}/{} cannot be replaced from its descendant {}; delete it, and create it again",
-                database.name, replaced.name, source.name
-            )));
-        }
-        parent = ancestor.parent;
     }
-    Ok(())
+    Ok(false)
 }
 
 /// Returns the transaction that gives the name of `previous` to a new branch, and the record that the caller must add.
@@ -81,8 +81,15 @@ async fn build_replacement(
     controller.require_verified_clock().await?;
     branches::validate_creation(options, owner.is_some())?;
     let (deletion, source) = tokio::try_join!(branches::build_tombstone(controller, database, previous), source)?;
-    if options.replace {
-        check_not_descendant(controller, database, &source.branch, previous).await?;
+    // Each of the two would reset from the other.
+    if options.replace
+        && source.branch.id != previous.id
+        && is_descendant(controller, database, &source.branch, previous).await?
+    {
+        return Err(Error::refused(format!(
+            "branch {}/{} cannot be replaced from its descendant {}; delete it, and create it again",
+            database.name, previous.name, source.branch.name
+        )));
     }
     let id = BranchId::new(database.id, rand::random());
     let name = BranchNameRecord { name: previous.name.clone(), id, has_owner: owner.is_some() };
@@ -94,7 +101,10 @@ async fn build_replacement(
     branch.original_id = Some(previous.get_original_id());
     if branch.owner == previous.owner {
         branch.password_suffix = previous.password_suffix.clone().or(branch.password_suffix);
-        branch.token_logins = previous.token_logins.clone();
+        branch.token_logins = match &previous.token_logins {
+            None => crate::tokens::build_unrecorded_logins(controller, previous).await?,
+            logins => logins.clone(),
+        };
     }
     Ok((transaction, branch))
 }
@@ -204,7 +214,7 @@ pub async fn reset_branch(
         Ok((token_limits::add_limits(controller, caller, transaction, change).await?, (change.added, previous.id)))
     };
     let (branch, previous) = Box::pin(request.commit_once(controller, "reset", build_transaction)).await?;
-    finish_replacement(controller, name, previous).await.map(|()| branch)
+    finish_replacement(controller, names::remove_branch_id(name), previous).await.map(|()| branch)
 }
 
 /// Makes the branch expire `ttl_seconds` from now, or never.
@@ -277,7 +287,11 @@ pub async fn undelete_branch(
             expires_at =
                 record.and_then(|record| Some(now + Duration::from_secs(record.token.max_branch_ttl_seconds?)));
         }
-        let restored = BranchRecord { name: new_name.into(), deleted_at: None, expires_at, ..branch.value.clone() };
+        let mut restored = BranchRecord { name: new_name.into(), deleted_at: None, expires_at, ..branch.value.clone() };
+        // Meanwhile, its parent was replaced from one of its descendants.
+        if is_descendant(controller, database, &restored, &restored).await? {
+            restored.parent = None;
+        }
         let transaction = transaction.require_unchanged(branch).put_record(&restored);
         let change = LimitedChange { added: branch.id, removed: None };
         Ok((token_limits::add_limits(controller, caller, transaction, change).await?, branch.id))

@@ -2,11 +2,14 @@
 
 use std::time::Duration;
 
+use branchline_compute_shared::derive_verifier;
 use branchline_metadata::records::{
     BranchRecord, DatabaseRecord, GatewayTokenRecord, StorageLimit, TokenGrantRecord, TokenLogins,
 };
 use branchline_metadata::{Transaction, Versioned, define_record};
-use branchline_rpc::calls::agent::{BRANCH_OWNER_ROLE, CreateOwnerRole, RevokeStaleLogin, SetRoleLogin};
+use branchline_rpc::calls::agent::{
+    BRANCH_OWNER_ROLE, CreateOwnerRole, GetRoleVerifier, RevokeStaleLogin, SetRoleLogin,
+};
 use branchline_types::{BranchId, Error, ErrorKind, Result, Secret};
 use futures::StreamExt;
 use serde::{Deserialize, Serialize};
@@ -19,6 +22,9 @@ use crate::request::RequestId;
 use crate::template_records::find_template;
 use crate::{computes, names};
 
+const VERIFIER_TIMEOUT: Duration = Duration::from_secs(2);
+/// A token can store a verifier whose test takes much longer.
+const DEFAULT_VERIFIER_PREFIX: &str = "SCRAM-SHA-256$4096:";
 const CREATE_ROLE_TIMEOUT: Duration = Duration::from_secs(30);
 const REVOCATION_TIMEOUT: Duration = Duration::from_secs(10);
 const MAX_CONCURRENT_REVOCATIONS: usize = 64;
@@ -251,8 +257,43 @@ pub async fn find_token(controller: &Controller, bearer: &str) -> Result<Option<
     }
 }
 
-/// Starts the branch's server, and returns a password of `role` that works only on this branch. The superuser's password
-/// would also work on `main`.
+fn build_verifier(password: &str) -> Secret {
+    Secret::new(postgres_protocol::password::scram_sha_256(password.as_bytes()))
+}
+
+fn format_login_seed(branch: &BranchRecord, token: &Token) -> String {
+    format!("{} {}", branch.get_original_id(), derive_grant_id(token))
+}
+
+/// Returns the password of the owner role, and its ID.
+fn derive_owner_password(controller: &Controller, seed: &str) -> (String, String) {
+    let password = derive_secret(controller, "branchline branch owner v1", seed);
+    (password, derive_secret(controller, "branchline branch owner password ID v1", seed))
+}
+
+/// Returns the first logins of `token` on `branch`. A running server can have that password from a release that recorded
+/// no logins. Its salt then stays, because open connections could not move with another.
+async fn build_first_logins(controller: &Controller, token: &Token, branch: &BranchRecord) -> TokenLogins {
+    let (password, password_id) = derive_owner_password(controller, &format_login_seed(branch, token));
+    let call = GetRoleVerifier { branch: branch.id, role: BRANCH_OWNER_ROLE.into() };
+    let stored_verifier = computes::call_agent(controller, branch.id, &call, VERIFIER_TIMEOUT).await;
+    let is_current = |verifier: &Secret| {
+        let text = verifier.expose_value();
+        text.starts_with(DEFAULT_VERIFIER_PREFIX) && derive_verifier(text, &password).as_deref() == Some(text)
+    };
+    let owner_verifier = stored_verifier.ok().flatten().flatten().filter(is_current);
+    let owner_verifier = owner_verifier.unwrap_or_else(|| build_verifier(&password));
+    TokenLogins { grant_id: derive_grant_id(token), password_id, owner_verifier, role_verifiers: Default::default() }
+}
+
+/// Returns the logins for the successor of a `branch` that has none in its record. Releases before 0.2.0 recorded none.
+pub async fn build_unrecorded_logins(controller: &Controller, branch: &BranchRecord) -> Result<Option<TokenLogins>> {
+    let Some(owner) = &branch.owner else { return Ok(None) };
+    let Some(record) = controller.metadata.get_record::<TokenRecord>(owner).await? else { return Ok(None) };
+    Ok(Some(build_first_logins(controller, &record.token, branch).await))
+}
+
+/// Starts the branch's server, and returns a password of `role` that works only on this branch.
 pub async fn issue_login(
     controller: &Controller,
     token: &Token,
@@ -260,20 +301,13 @@ pub async fn issue_login(
     role: &str,
 ) -> Result<Secret> {
     let (branch, grant_id) = (record.id, derive_grant_id(token));
-    let seed = format!("{} {grant_id}", record.get_original_id());
-    let owner_password = derive_secret(controller, "branchline branch owner v1", &seed);
+    let seed = format_login_seed(&record, token);
+    let (owner_password, password_id) = derive_owner_password(controller, &seed);
     let role_password = derive_secret(controller, "branchline branch role v1", &format!("{seed} {role}"));
-    let password_id = derive_secret(controller, "branchline branch owner password ID v1", &seed);
-    let build_verifier = |password: &str| Secret::new(postgres_protocol::password::scram_sha_256(password.as_bytes()));
     // A verifier is recorded before a server gets it, so that concurrent requests agree on its salt.
     loop {
         let logins = match record.token_logins.clone().filter(|logins| logins.password_id == password_id) {
-            None => TokenLogins {
-                grant_id,
-                password_id: password_id.clone(),
-                owner_verifier: build_verifier(&owner_password),
-                role_verifiers: Default::default(),
-            },
+            None => build_first_logins(controller, token, &record).await,
             Some(mut logins) => {
                 computes::assign_compute(controller, branch, Priority::TestBranch).await?;
                 let node = computes::wait_for_compute(controller, branch).await?.node;
