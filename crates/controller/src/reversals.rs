@@ -75,7 +75,7 @@ async fn select_transactions(
             if origin.id != source.id && targets::find_commit(controller, database, &source, xid).await?.is_none() {
                 source = origin;
             }
-        } else {
+        } else if name == source.name {
             Box::pin(reassigned_names::check_xid(controller, database, &source, xid)).await?;
         }
         let query = HistoryQuery { xid: run.is_none().then_some(xid), run, ..HistoryQuery::default() };

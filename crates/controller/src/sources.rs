@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use branchline_gateway::WRITES_ENDPOINT;
 use branchline_metadata::Versioned;
-use branchline_metadata::records::{BranchRecord, DatabaseRecord, EndpointRecord, Masking};
+use branchline_metadata::records::{BranchRecord, DatabaseRecord, EndpointRecord, LogRecord, Masking};
 use branchline_rpc::calls::agent::WriteTimeBarrier;
 use branchline_rpc::calls::history::GetNextXid;
 use branchline_types::{BranchId, Error, ErrorKind, ForkPoint, Lsn, Result, ResultExt, Timestamp};
@@ -145,9 +145,9 @@ pub async fn find_branch_with_history(
     name: &str,
 ) -> Result<Versioned<BranchRecord>> {
     let error = match names::find_branch(controller, database, name).await {
-        _ if name.contains(BRANCH_ID_SEPARATOR) => {
-            Error::not_found(format!("{}/{name} has not had writes within the retention", database.name))
-        }
+        Err(error) if error.kind == ErrorKind::NotFound && name.contains(BRANCH_ID_SEPARATOR) => Error::not_found(
+            format!("{}/{name} is not a current branch, and has not had writes within the retention", database.name),
+        ),
         Err(error) if error.kind == ErrorKind::NotFound => error,
         result => return result,
     };
@@ -196,6 +196,25 @@ impl<'a> Production<'a> {
         Err(self.build_refusal(problem, branches.iter().map(|branch| self.describe_branch(branch))))
     }
 
+    /// Returns the branches on which an XID or an LSN can lie, the current one first. Those that a forced recovery has
+    /// discarded do not count: like the WAL that it has discarded, they give their XIDs and LSNs up.
+    async fn load_retained_candidates(&self, subject: &str) -> Result<Vec<Versioned<BranchRecord>>> {
+        let ids = self.history.list_branches_since(self.oldest_time);
+        let branches = self.load_branches(&ids).await?;
+        if branches.len() == ids.len() {
+            return Ok(branches);
+        }
+        if branches.first().is_some_and(|branch| branch.id == self.history.get_current_branch()) {
+            let ancestors = branches.iter().flat_map(|branch| branch.ancestry.iter().map(|fork| fork.branch));
+            for id in branches.iter().map(|branch| branch.id).chain(ancestors).collect::<HashSet<_>>() {
+                if !self.controller.metadata.get_required::<LogRecord>(&id).await?.incarnation.is_first() {
+                    return Ok(branches);
+                }
+            }
+        }
+        self.load_candidates(&ids, subject).await
+    }
+
     fn describe_branch(&self, branch: &BranchRecord) -> String {
         let name = reassigned_names::format_unique_name(self.controller, branch);
         format!("{}/{name}{}", self.database.name, if branch.deleted_at.is_some() { " (deleted)" } else { "" })
@@ -241,8 +260,7 @@ impl<'a> Production<'a> {
     /// Returns the current branch if no branch has the commit of the 64-bit `xid`. A commit that the current branch lacks is
     /// selected only if no other branch has assigned its XID.
     pub async fn find_branch_with_commit(&self, xid: u64) -> Result<Versioned<BranchRecord>> {
-        let ids = self.history.list_branches_since(self.oldest_time);
-        let mut branches = self.load_candidates(&ids, &format!("XID {xid}")).await?;
+        let mut branches = self.load_retained_candidates(&format!("XID {xid}")).await?;
         if branches.len() == 1 {
             return Ok(branches.remove(0));
         }
@@ -315,8 +333,7 @@ impl<'a> Production<'a> {
     /// Returns the current branch, unless an earlier one has other WAL at `lsn`. The current branch is a candidate even
     /// if its log is shorter, because its server reports LSNs that it has not flushed.
     async fn find_branch_with_lsn(&self, lsn: Lsn) -> Result<Versioned<BranchRecord>> {
-        let ids = self.history.list_branches_since(self.oldest_time);
-        let branches = self.load_candidates(&ids, &format!("LSN {lsn}")).await?;
+        let branches = self.load_retained_candidates(&format!("LSN {lsn}")).await?;
         let current = branches[0].clone();
         let (equal_branches, other_branches): (Vec<_>, Vec<_>) =
             branches.into_iter().partition(|branch| branch.find_log(lsn) == current.find_log(lsn));

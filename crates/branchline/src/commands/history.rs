@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
-use branchline_controller::api::{CommitRateChart, History, HistoryChange, HistoryEntry, HistoryQuery};
+use branchline_controller::api::{
+    BRANCH_ID_SEPARATOR, CommitRateChart, History, HistoryChange, HistoryEntry, HistoryQuery,
+};
 use branchline_types::{Result, Timestamp};
 use reqwest::Method;
 
@@ -78,8 +80,12 @@ fn format_history(branch: &BranchName, history: &History) -> String {
         // Another branch can have used the same XID.
         let has_one_branch = history.transactions.iter().all(|entry| entry.branch == first.branch);
         let name = match (branch.is_database_alone(), has_one_branch) {
-            (false, _) => branch.branch.as_str(),
-            (true, true) => &first.branch,
+            (false, _)
+                if first.branch.split_once(BRANCH_ID_SEPARATOR).is_none_or(|(name, _)| name != branch.branch) =>
+            {
+                branch.branch.as_str()
+            }
+            (false, _) | (true, true) => &first.branch,
             (true, false) => "BRANCH",
         };
         sections.push(format!(
