@@ -18,4 +18,9 @@ The first version compared only the letters of each nested statement, and a mode
 A script whose transactions all have under 20 rows is still not listed. At the server it equals an application that repeats one statement, so adding
 those up would make every such application a run.
 
+|Option|Result|
+|---|---|
+|A batch has a thousandth of its table's rows, between 2 and 20|Built, and removed. `history_lists_script_that_zeroes_table_in_small_batches` passed. But an application's updates of 10 rows joined a script's run, and `revert --run` undid 400 correct rows with exit code 0 (`reversal_of_run_keeps_small_transactions_of_its_application`). That is worse|
+|List a connection that has repeated one statement over half a table, as an entry of its own|Not built. It also lists ordinary workers, and after a swap or a new connection its XID is not the script's first, which is a wrong target for a restore|
+
 **Cost.** A hash of the statement's text for each statement of 20 rows, and for the statements of the next transaction. It was not measured.
