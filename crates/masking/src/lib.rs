@@ -104,8 +104,9 @@ pub async fn run_masking(context: &JobContext, task: Option<MaskingTask>) -> Res
     // From here on no table shows a raw row, so neither an expression nor the statistics of an inheritance parent read one.
     let detached_tables = try_join_all(tables.iter().map(|plan| rewrite::detach_table(pool, plan))).await?;
     // More tables in progress would evict each other's new pages before their indexes are built.
-    let mut row_counts =
-        stream::iter(detached_tables).map(|table| table.mask_rows(pool, &task.key)).buffer_unordered(task.job_count);
+    let mut row_counts = stream::iter(detached_tables)
+        .map(|table| table.mask_rows(pool, &tables, &task.key))
+        .buffer_unordered(task.job_count);
     for finished_count in 1..=tables.len() {
         report.rewritten_row_count += row_counts.try_next().await?.unwrap_or_default();
         context.report_progress(format!("finished {finished_count} of {} tables", tables.len()));

@@ -4,8 +4,6 @@
 //! rules. Its definition never changes, so its views, policies, triggers and grants need no handling, and PostgreSQL
 //! itself checks constraints, computes generated columns and routes rows to partitions.
 
-use std::collections::HashMap;
-
 use branchline_types::{Error, Result, ResultExt, Secret};
 use futures::future::try_join_all;
 use tokio_postgres::types::Type;
@@ -13,6 +11,7 @@ use tokio_postgres::types::Type;
 use crate::catalog::{Database, Member};
 use crate::hash::WORK_SCHEMA;
 use crate::plan::TablePlan;
+use crate::rules::Rule;
 use crate::session::{Session, SessionPool, redact_error};
 
 /// Sessions copy a table in ranges of this many blocks.
@@ -26,13 +25,33 @@ fn format_staging_name(member: &Member) -> String {
     format!("{WORK_SCHEMA}.raw_{}", member.oid)
 }
 
+/// Refuses if the open transaction has read a table of `database` that lacks rows during the rewrites.
+/// `includes_parents` also refuses a partitioned one, whose partitions only a plan locks, but which an insertion can lock too.
+async fn refuse_incomplete_reads(
+    session: &Session<'_>,
+    tables: &[TablePlan<'_>],
+    database: &str,
+    includes_parents: bool,
+) -> Result<()> {
+    // An expression's function can have changed `search_path`.
+    let query = "SELECT relation::pg_catalog.text FROM pg_catalog.pg_lock_status() WHERE relation IS NOT NULL
+        AND pid OPERATOR(pg_catalog.=) pg_catalog.pg_backend_pid() AND mode OPERATOR(pg_catalog.<>) 'RowExclusiveLock'";
+    let locked_oids = session.query_json::<u32>(query).await?;
+    let mut members = tables.iter().filter(|plan| plan.database == database && plan.is_rewritten()).flat_map(|plan| {
+        let parents = plan.table.members.iter().filter(move |member| includes_parents && !member.has_rows);
+        parents.chain(plan.rewritten_members.iter().copied())
+    });
+    match members.find(|member| locked_oids.contains(&member.oid)) {
+        Some(Member { name, .. }) => Err(Error::refused(format!(
+            "an expression reads {name}, which is incomplete meanwhile, because it is unlogged or has a masked or a dropped column"
+        ))),
+        None => Ok(()),
+    }
+}
+
 /// Refuses an invalid expression before any table is rewritten. It reads no row, so PostgreSQL's message is safe to show.
 pub async fn check_statements(pool: &SessionPool<'_>, database: &Database, tables: &[TablePlan<'_>]) -> Result<()> {
     let plans = Vec::from_iter(tables.iter().filter(|plan| plan.database == database.name && plan.is_rewritten()));
-    let incomplete_members = plans.iter().flat_map(|plan| {
-        plan.table.members.iter().filter(|member| !member.has_rows).chain(plan.rewritten_members.iter().copied())
-    });
-    let incomplete_names = HashMap::<_, _>::from_iter(incomplete_members.map(|member| (member.oid, &member.name)));
     let convert_error = |error: tokio_postgres::Error| match error.as_db_error() {
         Some(cause) if ["0A", "22", "3F", "42"].contains(&&cause.code().code()[..2]) => Error::refused(cause.message()),
         _ => redact_error(error),
@@ -47,13 +66,8 @@ pub async fn check_statements(pool: &SessionPool<'_>, database: &Database, table
         }
         session.execute_statements("BEGIN").await?;
         prepare_statement(plan.build_expression_check()).await?;
-        let query = "SELECT relation::text FROM pg_locks WHERE pid = pg_backend_pid() AND locktype = 'relation'";
-        match session.query_json::<u32>(query).await?.iter().find_map(|oid| incomplete_names.get(oid)) {
-            Some(name) => Err(Error::refused(format!(
-                "an expression reads {name}, which is incomplete meanwhile, because it is unlogged or has a masked or a dropped column"
-            ))),
-            None => session.execute_statements("ROLLBACK").await,
-        }
+        refuse_incomplete_reads(&session, tables, &database.name, true).await?;
+        session.execute_statements("ROLLBACK").await
     };
     for plan in plans.iter().copied() {
         check_table(plan).await.add_context(|| plan.describe_table())?;
@@ -97,11 +111,11 @@ pub async fn detach_table<'a>(pool: &SessionPool<'_>, plan: &'a TablePlan<'a>) -
 
 impl DetachedTable<'_> {
     /// Inserts the masked rows, and collects the statistics of the members without children. Returns the number of inserted rows.
-    pub async fn mask_rows(self, pool: &SessionPool<'_>, key: &Secret) -> Result<u64> {
+    pub async fn mask_rows(self, pool: &SessionPool<'_>, tables: &[TablePlan<'_>], key: &Secret) -> Result<u64> {
         let Self { plan, restoration } = self;
         let masking = async {
             let row_count = match restoration {
-                Some(restoration) => rewrite_table(pool, plan, key, &restoration).await?,
+                Some(restoration) => rewrite_table(pool, tables, plan, key, &restoration).await?,
                 None => 0,
             };
             for member in plan.table.members.iter().filter(|member| !member.has_children) {
@@ -113,7 +127,13 @@ impl DetachedTable<'_> {
     }
 }
 
-async fn rewrite_table(pool: &SessionPool<'_>, plan: &TablePlan<'_>, key: &Secret, restoration: &str) -> Result<u64> {
+async fn rewrite_table(
+    pool: &SessionPool<'_>,
+    tables: &[TablePlan<'_>],
+    plan: &TablePlan<'_>,
+    key: &Secret,
+    restoration: &str,
+) -> Result<u64> {
     let open_session = || pool.open_session(Some(plan.database));
     let row_counts = try_join_all(plan.rewritten_members.iter().map(async |member| {
         let block_count = count_blocks(&open_session().await?, member).await?;
@@ -128,7 +148,13 @@ async fn rewrite_table(pool: &SessionPool<'_>, plan: &TablePlan<'_>, key: &Secre
             session.apply_owner_settings(&plan.table.name).await?;
             let statement = format!("{insertion} {condition}");
             let statement = session.client.prepare_typed(&statement, &[Type::TEXT]).await.map_err(redact_error)?;
+            session.execute_statements("BEGIN").await?;
             let row_count = session.client.execute(&statement, &[&key.expose_value()]).await.map_err(redact_error)?;
+            // Only a run shows what a function reads, and which children a query of their parent does.
+            if plan.iterate_masked_columns().any(|(_, rule)| matches!(rule, Rule::Expression(_))) {
+                refuse_incomplete_reads(&session, tables, plan.database, false).await?;
+            }
+            session.execute_statements("COMMIT").await?;
             if row_count != expected_count {
                 return Err(Error::refused(format!("the rules turn {expected_count} rows into {row_count}")));
             }
