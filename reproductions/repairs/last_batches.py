@@ -20,3 +20,19 @@ def check_reversal_of_run_includes_last_batch_with_parameter_list(context):
     )
     row_count = shop.run_writes("SELECT count(*) FROM orders")
     assert_equal(f"row_count after exit_code=0 and warnings={report['warnings']}", row_count, [(2015,)])
+
+
+@define_case(timeout_seconds=120)
+def check_reversal_of_run_includes_last_batch_after_swap(context):
+    """Trigger: a swap moves the script's connection just before its last batch. Control: one batch earlier."""
+    shop = start_shop(context, "CREATE TABLE orders AS SELECT generate_series(1, 2015) AS id")
+    connection = context.open_connection(shop.writes_uri, application_name="script")
+    for first_id in range(1, 2016, 100):
+        if first_id == (2001 if context.should_inject_fault else 1901):
+            shop.cluster.require_command("swap", "shop")
+        connection.execute(f"DELETE FROM orders WHERE id BETWEEN {first_id} AND {first_id + 99}")
+    report = shop.cluster.require_command(
+        "revert", "shop", "--run", shop.find_oldest_xid("orders", "DELETE"), "--apply"
+    )
+    row_count = shop.run_writes("SELECT count(*) FROM orders")
+    assert_equal(f"row_count after exit_code=0 and warnings={report['warnings']}", row_count, [(2015,)])

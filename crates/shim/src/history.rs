@@ -7,7 +7,7 @@
 #![allow(unsafe_code)]
 
 mod custom_plans;
-mod last_batch;
+pub mod last_batch;
 mod subcommands;
 mod unlogged_writes;
 

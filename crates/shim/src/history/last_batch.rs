@@ -47,3 +47,12 @@ pub fn clear_state() {
     CURRENT_HASH.store(0, Relaxed);
     HAS_REPEATED_STATEMENT.store(false, Relaxed);
 }
+
+/// Returns the session's state for a backend on another server, or zero.
+pub fn get_previous_hash() -> u64 {
+    PREVIOUS_HASH.load(Relaxed)
+}
+
+pub fn restore_previous_hash(hash: u64) {
+    PREVIOUS_HASH.store(hash, Relaxed);
+}

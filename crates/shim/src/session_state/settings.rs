@@ -10,14 +10,18 @@ use std::sync::{Mutex, OnceLock};
 use branchline_session_protocol::{Setting, StateChange, UncommittedSetting};
 
 use crate::errors::{INVALID_AUTHORIZATION, raise_error};
+use crate::history::last_batch;
 use crate::postgres::sys::{self, GucSource, config_generic, dlist_node};
 use crate::postgres::{HashTable, borrow_text};
 
 /// The sources of `ALTER ROLE` and `ALTER DATABASE`.
 const DEFAULT_SOURCES: RangeInclusive<GucSource> = sys::PGC_S_GLOBAL..=sys::PGC_S_DATABASE_USER;
+const SESSION_SOURCES: RangeInclusive<GucSource> = sys::PGC_S_SESSION..=sys::PGC_S_SESSION;
 /// These last for one transaction, or are commands, whatever source they show.
 const EXCLUDED_NAMES: &[&CStr] = &[MODE_NAMES[0], MODE_NAMES[1], MODE_NAMES[2], c"seed", c"branchline.run_task"];
 const MODE_NAMES: [&CStr; 3] = [c"transaction_isolation", c"transaction_read_only", c"transaction_deferrable"];
+/// Carries the state of `last_batch` among the settings. To a gateway, and to a server of 0.2.0, it is a placeholder.
+const BATCH_HASH_NAME: &CStr = c"branchline_history.batch_hash";
 
 static SETTINGS: HashTable = HashTable::new(c"GUC hash table");
 /// The head of PostgreSQL's circular list of settings with a non-default source.
@@ -132,7 +136,7 @@ unsafe fn read_setting(setting: *mut config_generic) -> Option<Setting> {
 }
 
 pub fn list_session_settings() -> Vec<Setting> {
-    list_settings(sys::PGC_S_SESSION..=sys::PGC_S_SESSION)
+    encode_batch_hash().into_iter().chain(list_settings(SESSION_SOURCES)).collect()
 }
 
 /// Returns the session's settings as a rollback would leave them, or `None` if the open transaction has replaced the
@@ -239,6 +243,19 @@ pub fn read_settings(should_include_values: bool) -> impl Iterator<Item = StateC
     [defaults.map(StateChange::Defaults), placeholders.map(StateChange::Placeholders), settings].into_iter().flatten()
 }
 
+fn encode_batch_hash() -> Option<Setting> {
+    let hash = Some(last_batch::get_previous_hash()).filter(|hash| *hash != 0)?;
+    Some(Setting {
+        name: BATCH_HASH_NAME.into(),
+        value: CString::new(hash.to_string()).expect("a number has no NUL"),
+        source: sys::PGC_S_SESSION,
+        context: sys::PGC_USERSET,
+        role: 0,
+        is_placeholder: true,
+        named_role: None,
+    })
+}
+
 fn list_placeholders() -> Vec<CString> {
     let placeholders = list_all_settings().into_iter().filter(|&setting| is_placeholder(setting));
     // SAFETY: the settings are live.
@@ -320,10 +337,14 @@ pub fn restore_placeholders(names: &[CString]) {
 }
 
 pub fn restore_settings(settings: &[Setting]) {
-    list_session_settings().iter().rev().for_each(|setting| assign_value(setting, None, setting.source));
+    let (hashes, settings): (Vec<_>, Vec<_>) = settings.iter().partition(|setting| *setting.name == *BATCH_HASH_NAME);
+    last_batch::restore_previous_hash(
+        hashes.first().and_then(|hash| hash.value.to_str().ok()?.parse().ok()).unwrap_or(0),
+    );
+    list_settings(SESSION_SOURCES).iter().rev().for_each(|setting| assign_value(setting, None, setting.source));
     settings.iter().for_each(|setting| assign_value(setting, Some(&setting.value), setting.source));
     // `session_authorization` has just set `role` to `none`, which the session has reset since.
     if let Some(last_setting) = settings.last().filter(|setting| *setting.name == *c"session_authorization") {
-        assign_value(&Setting { name: c"role".into(), ..last_setting.clone() }, None, last_setting.source);
+        assign_value(&Setting { name: c"role".into(), ..(*last_setting).clone() }, None, last_setting.source);
     }
 }
