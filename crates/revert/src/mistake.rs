@@ -35,6 +35,7 @@ pub enum Purpose<'a> {
 pub struct Mistake<'a> {
     pub context: &'a JobContext,
     pub database: Oid,
+    pub transactions: &'a TransactionSet,
     /// A session in the state after the last commit.
     pub session: Session,
     /// The selected tables in that state.
@@ -72,7 +73,7 @@ fn list_files(table: &Table, database: Oid) -> impl Iterator<Item = (RelationId,
 
 impl<'a> Mistake<'a> {
     /// Follows the chains up to the last commit, and refuses the changes that have no exact reversal.
-    pub async fn load(context: &'a JobContext, transactions: &TransactionSet, purpose: Purpose<'a>) -> Result<Self> {
+    pub async fn load(context: &'a JobContext, transactions: &'a TransactionSet, purpose: Purpose<'a>) -> Result<Self> {
         FILE_DIRECTORY.set(context.host.directory.clone());
         context.report_progress("finding the commits".into());
         // Its server starts during the search.
@@ -146,8 +147,18 @@ impl<'a> Mistake<'a> {
         let reverting_job = is_reversal.then(|| context.id.clone());
         let tracker = ChainTracker::new(&commits, roles, reverting_job).into();
         let reader = WalReader::new(&context.host.log, transactions)?.into();
-        let mistake =
-            Self { context, database, session, tables, truncated_tables, tracker, snapshots, commits, reader };
+        let mistake = Self {
+            context,
+            database,
+            transactions,
+            session,
+            tables,
+            truncated_tables,
+            tracker,
+            snapshots,
+            commits,
+            reader,
+        };
         mistake.add_truncated_rows().await?;
         mistake.follow_chains(transactions.end_lsn).await?;
         mistake.refuse_inexact_changes(&created, is_reversal)?;

@@ -7,6 +7,7 @@ use branchline_types::{Error, Result};
 use foldhash::HashMap;
 use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
+use tokio_postgres::error::SqlState;
 use tokio_postgres::{SimpleQueryMessage, SimpleQueryRow};
 
 use crate::catalog::{Column, Table, load_tables};
@@ -77,6 +78,15 @@ async fn find_inexact_columns(
     Ok(Some(versions))
 }
 
+fn explain_read_error(table: &Table, error: tokio_postgres::Error) -> SqlError {
+    match error.code() {
+        Some(&SqlState::CHARACTER_NOT_IN_REPERTOIRE | &SqlState::UNTRANSLATABLE_CHARACTER) => table
+            .build_refusal("a row has bytes without an equivalent in UTF-8; copy the rows from a restored branch")
+            .into(),
+        _ => error.into(),
+    }
+}
+
 /// Calls `visit` with the index in `tids`, the `xmin` and the values of each visible version.
 pub async fn read_versions(
     session: &Session,
@@ -96,7 +106,7 @@ pub async fn read_versions(
         let inexact_columns = find_inexact_columns(session, table, &condition).await?;
         let query = format!("{TID_PLAN}; SELECT ctid, xmin{columns} FROM ONLY {} WHERE {condition}", table.name);
         let mut messages = std::pin::pin!(session.client.simple_query_raw(&query).await?);
-        while let Some(message) = messages.try_next().await? {
+        while let Some(message) = messages.try_next().await.map_err(|error| explain_read_error(table, error))? {
             let SimpleQueryMessage::Row(row) = message else { continue };
             let (tid, xmin) = parse_version(&row)?;
             let mut values: Vec<_> = (2..row.len()).map(|index| row.try_get(index)).try_collect()?;

@@ -14,6 +14,7 @@ use crate::catalog::{KeyRole, Tables, load_tables};
 use crate::chains::{Chain, ChainIndex, ChainState};
 use crate::collections::collect_items;
 use crate::session::{Session, SqlError, SqlResult};
+use crate::table_restore::mark_reverted_copies;
 
 const ROWS_PER_STATEMENT: usize = 5000;
 /// A row that other transactions overwrite in this many passes is a conflict.
@@ -91,6 +92,9 @@ impl Reverter<'_> {
     async fn commit_transaction(&self, Attempt { session, tables, reverted_roots, .. }: &Attempt<'_>) -> SqlResult<()> {
         let get_name = |root| tables.get(root).unwrap_or(&self.mistake.tables[root]).listed_name.as_str();
         let names: Vec<_> = reverted_roots.iter().map(get_name).collect();
+        if self.mistake.transactions.are_reversals && !names.is_empty() {
+            mark_reverted_copies(session, &self.mistake.transactions.xids).await?;
+        }
         let query = format!("SELECT pg_current_xact_id()::text FROM set_config('{REVERTED_TABLES_SETTING}', $1, true)");
         let xids: Vec<u64> = session.query_json(&query, &[(&names.join("\n"), Type::TEXT)]).await?;
         // After a failed commit, only the log tells the outcome, so the whole job starts again.

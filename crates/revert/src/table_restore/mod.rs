@@ -34,6 +34,7 @@ use self::last_state::LastState;
 pub use self::last_state::LaterPoint;
 use self::loading::Worker;
 use self::plan::Plan;
+pub use self::publication::mark_reverted_copies;
 use self::publication::{Marker, complete_tables, create_tables, finish_dependents, publish_tables, run_definitions};
 pub use self::reversal::run_table_reversal;
 use crate::session::{Session, SqlError, SqlResult};

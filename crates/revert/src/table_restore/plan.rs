@@ -179,7 +179,8 @@ async fn move_to_staging(
     }
     let query = format!(
         "SELECT to_json(format('ALTER TABLE %s RENAME TO %I', c.oid::regclass, {NEW_NAME}))::text FROM pg_class c
-        JOIN pg_namespace n ON n.oid = relnamespace WHERE $3 IS NOT NULL AND starts_with(nspname, $2) ORDER BY length(relname) DESC"
+        JOIN pg_namespace n ON n.oid = relnamespace WHERE $3 IS NOT NULL AND starts_with(nspname, $2)
+            AND relname <> {NEW_NAME} ORDER BY length(relname) DESC"
     );
     let parameters =
         [(&roots as _, Type::OID_ARRAY), (&schema_prefix as _, Type::TEXT), (&copy_name as _, Type::TEXT_ARRAY)];

@@ -41,6 +41,17 @@ pub struct Marker {
     pub views: Vec<u32>,
     /// The truncation is reverted row by row, so only the WAL tells which rows are back.
     pub has_row_markers: bool,
+    /// A later reversal has deleted rows of the transaction `xid` again.
+    #[serde(default, skip_serializing)]
+    pub is_reverted: bool,
+}
+
+/// Sets [`Marker::is_reverted`] for the transactions `xids`, in the open transaction that reverts them.
+pub async fn mark_reverted_copies(session: &Session, xids: &[u64]) -> SqlResult<()> {
+    let patterns = Vec::from_iter(xids.iter().map(|xid| format!(r#"{{"branchline_restore":%,"xid":{xid},%false}}"#)));
+    let statement = r#"UPDATE pg_description SET description = left(description, -1) || ',"is_reverted":true}'
+        WHERE classoid = 'pg_type'::regclass AND description LIKE ANY ($1)"#;
+    Ok(session.client.query_typed(statement, &[(&patterns, Type::TEXT_ARRAY)]).await.map(drop)?)
 }
 
 impl Marker {

@@ -275,6 +275,12 @@ impl Reverter<'_> {
         let options = &self.task.options;
         target.client.query_typed(super::LOCK_REQUEST, &[(&self.request, Type::TEXT)]).await?;
         let earlier_marker = Marker::find(&target, first_name, &self.request).await?;
+        if let Some(Marker { xid, is_reverted: true, .. }) = earlier_marker {
+            return Err(Error::refused(format!(
+                "the truncation's reversal, XID {xid}, was itself reverted; revert that later XID, which `branchline history` lists"
+            ))
+            .into());
+        }
         let was_reverted = earlier_marker.is_some();
         let advances =
             Advances::load([self.source, later, &target], tables, &self.task.transactions.sequence_rewinds).await?;
