@@ -60,6 +60,8 @@ pub struct MetadataSnapshot {
     pub cluster: ClusterRecord,
     /// The errors of the records that a restore must modify but cannot decode, by key. They are restored unchanged.
     pub unknown_records: BTreeMap<String, Error>,
+    /// Written together with `cluster`, after all other records.
+    final_operations: Vec<Operation>,
 }
 
 impl MetadataSnapshot {
@@ -121,7 +123,12 @@ impl MetadataSnapshot {
         let sequence = parse_sequence(object)?;
         let restored_revision = Some(sequence.revision);
         let cluster = ClusterRecord { restore_count, id, restored_revision, ..ClusterRecord::default() };
-        Ok(Self { backup, sequence, cluster, unknown_records })
+        Ok(Self { backup, sequence, cluster, unknown_records, final_operations: Vec::new() })
+    }
+
+    pub fn add_final_record<R: Record>(&mut self, record: &R) {
+        let value = serde_json::to_vec(record).expect("records serialize as JSON");
+        self.final_operations.push(Operation::Put { key: format_key::<R>(&record.get_key()), value });
     }
 
     /// Fills an etcd that has lost the cluster's metadata. An interrupted restore can be repeated.
@@ -147,7 +154,7 @@ impl MetadataSnapshot {
         let cluster_key = format_key::<ClusterRecord>(&());
         let deletion = [Operation::DeletePrefix { prefix: KEY_ROOT.into() }];
         let value = serde_json::to_vec(&self.cluster).map_err(Error::internal)?;
-        let completion = [Operation::Put { key: cluster_key.clone(), value }];
+        let completion = [&self.final_operations[..], &[Operation::Put { key: cluster_key.clone(), value }]].concat();
         for operations in [&deletion[..]].into_iter().chain(batches.iter().map(Vec::as_slice)).chain([&completion[..]])
         {
             let is_empty = vec![Condition::HasRevision { key: cluster_key.clone(), revision: 0 }];

@@ -4,14 +4,14 @@ use std::collections::BTreeMap;
 use std::path::PathBuf;
 
 use branchline_metadata::Metadata;
-use branchline_metadata::records::{BranchRecord, DatabaseRecord};
+use branchline_metadata::records::{BranchRecord, BucketLocationRecord, DatabaseRecord};
 use branchline_metadata_backup::{MetadataSnapshot, RestoredMetadata, require_empty_metadata};
 use branchline_page_server::find_damaged_branches;
 use branchline_types::{ClusterId, Error, Result};
 use serde::Serialize;
 
 use super::Session;
-use crate::serve::{ConfigFile, DEFAULT_CONFIG_PATH};
+use crate::serve::{ConfigFile, DEFAULT_CONFIG_PATH, store_restore_token};
 
 #[derive(clap::Subcommand)]
 pub enum MetadataCommand {
@@ -79,6 +79,9 @@ impl MetadataCommand {
         if !has_markers {
             bucket.write_markers(cluster_id).await?;
         }
+        snapshot.add_final_record(&store_restore_token(&objects, snapshot.cluster.restore_count).await?);
+        snapshot
+            .add_final_record(&BucketLocationRecord { bucket: object_store.bucket, endpoints: object_store.endpoints });
         snapshot.cluster.restore_nonce = rand::random();
         let report = RestoreReport { restored: snapshot.restore_into(&metadata).await?, damaged_branches };
         session.output.print_result(&report, |report| {

@@ -22,6 +22,7 @@ use branchline_node::{
 use branchline_rpc::RpcClient;
 use branchline_types::{Error, NodeName, Result, ResultExt};
 pub use config::{ConfigFile, OptionalSections, parse_value};
+pub use identity::store_restore_token;
 use parking_lot::Mutex;
 use prometheus_client::registry::Registry;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};

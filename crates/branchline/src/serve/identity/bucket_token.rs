@@ -58,6 +58,13 @@ fn generate_token_path() -> String {
     format!("{TOKEN_PREFIX}{:032x}", rand::random::<u128>())
 }
 
+/// Stores the first token of a restored cluster, so that no earlier copy of the checked bucket is accepted.
+pub async fn store_restore_token(objects: &dyn ObjectStore, restore_count: u32) -> Result<BucketTokenRecord> {
+    let path = generate_token_path();
+    objects.put(&path.as_str().into(), PutPayload::new()).await.map_err(Error::unavailable)?;
+    Ok(BucketTokenRecord { path, restore_count })
+}
+
 /// For the nodes whose objects allow the deletion of WAL. `context.objects` is the store of `membership.bucket`.
 pub fn start_upload_check(membership: &Membership, context: NodeContext) {
     let check = Arc::new(TokenCheck {

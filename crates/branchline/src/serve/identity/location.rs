@@ -61,7 +61,7 @@ impl LocationCheck {
         loop {
             let token = async {
                 let token = require_token(&self.metadata, objects).await?;
-                // Otherwise nothing was uploaded since a restore, whose operator can have accepted lost objects.
+                // Otherwise nothing was uploaded since an earlier release's restore, whose operator can have accepted lost objects.
                 if token.as_ref().is_some_and(|token| token.restore_count == cluster.restore_count) {
                     require_recorded_objects(&self.metadata, objects, 0).await?;
                 }

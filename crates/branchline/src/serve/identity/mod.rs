@@ -23,7 +23,7 @@ use branchline_metadata::{Metadata, Revision, Transaction, retry_while_unavailab
 use branchline_metadata_backup::{Sequence, find_latest_sequence};
 use branchline_objects::{Bucket, ClusterBucket};
 use branchline_types::{ClusterId, Error, Result};
-pub use bucket_token::start_upload_check;
+pub use bucket_token::{start_upload_check, store_restore_token};
 pub use directory::DataDirectory;
 use object_store::ObjectStore;
 use tokio::sync::watch;
