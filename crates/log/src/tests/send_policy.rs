@@ -120,6 +120,10 @@ fn a_lagging_replica_catches_up_gradually_until_a_commit_needs_it() {
     let end_lsn = writer.append_record(100);
     writer.acknowledge_chunks(&[0, 2]);
     writer.advance_time(50_000);
+    // No time passes, so only the bytes in flight limit it. They double with each round trip.
+    for _ in 0..3 {
+        writer.acknowledge_chunks(&[0]);
+    }
     assert_eq!(writer.sent_lsns[0], end_lsn);
 }
 
