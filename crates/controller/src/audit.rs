@@ -5,19 +5,26 @@
 //! object store cannot delay a restore. The controller's own log gets each entry too.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use branchline_types::{Error, Result};
 use futures::{StreamExt, TryStreamExt};
 use object_store::path::Path;
 use object_store::{ObjectMeta, ObjectStoreExt};
-use tokio::sync::oneshot;
+use tokio::sync::{Mutex, Semaphore, oneshot};
+use tokio::time::timeout;
 
 use crate::api::{AuditEntry, AuditQuery};
 use crate::controller::{Controller, retry_until_timeout};
 
 const PREFIX: &str = "audit/v1";
 const WRITE_TIMEOUT: Duration = Duration::from_secs(300);
+const MAX_CONCURRENT_WRITES: usize = 64;
+/// After an upload that has taken this long, each counts as `SLOW_WRITE_WEIGHT` until one is faster.
+const SLOW_WRITE_DURATION: Duration = Duration::from_secs(1);
+const SLOW_WRITE_WEIGHT: u32 = 32;
 const MAX_LISTED_ENTRIES: usize = 10_000;
 const MAX_CONCURRENT_READS: usize = 64;
 const MAX_PARAMETER_BYTES: usize = 1000;
@@ -38,12 +45,48 @@ pub fn extract_parameters(body: &[u8]) -> serde_json::Map<String, serde_json::Va
     fields
 }
 
-async fn write_entry(controller: &Controller, path: &Path, entry: &AuditEntry) {
+/// Bounds the concurrent uploads of entries. The backlog of an outage would otherwise overload the store at its return.
+pub struct AuditUploads {
+    permits: Semaphore,
+    /// Held by the next upload, so that it reads `is_store_slow` just before its admission.
+    admission_lock: Mutex<()>,
+    is_store_slow: AtomicBool,
+}
+
+impl Default for AuditUploads {
+    fn default() -> Self {
+        let (admission_lock, is_store_slow) = Default::default();
+        Self { permits: Semaphore::new(MAX_CONCURRENT_WRITES), admission_lock, is_store_slow }
+    }
+}
+
+impl AuditUploads {
+    async fn run_upload<T>(&self, upload: impl Future<Output = T>) -> T {
+        let _permits = {
+            let _guard = self.admission_lock.lock().await;
+            self.permits.acquire_many(if self.is_store_slow.load(Relaxed) { SLOW_WRITE_WEIGHT } else { 1 }).await
+        };
+        let mut upload = std::pin::pin!(upload);
+        let result = timeout(SLOW_WRITE_DURATION, &mut upload).await;
+        self.is_store_slow.store(result.is_err(), Relaxed);
+        match result {
+            Ok(output) => output,
+            Err(_) => upload.await,
+        }
+    }
+}
+
+fn log_entry(entry: &AuditEntry) -> String {
     let json = serde_json::to_string(entry).expect("an entry serializes as JSON");
     tracing::info!(target: "audit", entry = json);
+    json
+}
+
+async fn store_entry(controller: &Controller, path: &Path, json: String) {
     let put_object =
         || async { controller.context.objects.put(path, json.clone().into()).await.map_err(Error::unavailable) };
-    if let Err(error) = retry_until_timeout(WRITE_TIMEOUT, put_object).await {
+    let upload = controller.audit_uploads.run_upload(retry_until_timeout(WRITE_TIMEOUT, put_object));
+    if let Err(error) = timeout(WRITE_TIMEOUT, upload).await.map_err(Error::unavailable).flatten() {
         tracing::error!(%path, %error, "an audit entry was not stored");
     }
 }
@@ -53,8 +96,10 @@ pub fn record_request(controller: Arc<Controller>, entry: AuditEntry) -> oneshot
     let (status_sender, status) = oneshot::channel();
     tokio::spawn(async move {
         let path = Path::from(format!("{PREFIX}/{}-{:016x}.json", entry.time, rand::random::<u64>()));
-        write_entry(&controller, &path, &entry).await;
-        write_entry(&controller, &path, &AuditEntry { status: status.await.ok(), ..entry }).await;
+        let first_upload = store_entry(&controller, &path, log_entry(&entry));
+        let log_status = async { log_entry(&AuditEntry { status: status.await.ok(), ..entry }) };
+        let ((), json) = tokio::join!(first_upload, log_status);
+        store_entry(&controller, &path, json).await;
     });
     status_sender
 }

@@ -17,6 +17,7 @@ use tokio::time::{Interval, MissedTickBehavior};
 
 use crate::Config;
 use crate::api::SwapSummary;
+use crate::audit::AuditUploads;
 use crate::clock::ClusterClock;
 use crate::liveness::{Liveness, NodeEvidence, Observations, decide_liveness};
 use crate::operation_records::OperationRecord;
@@ -48,6 +49,7 @@ pub struct Controller {
     has_verified_clock: AtomicBool,
     pub reservations: Reservations,
     pub recent_faults: RecentFaults,
+    pub audit_uploads: AuditUploads,
     pub observations: Observations,
     pub timeline_swaps: tokio::sync::broadcast::Sender<TimelineSwap>,
     pub test_assignment_pacer: tokio::sync::Mutex<Interval>,
@@ -81,6 +83,7 @@ impl Controller {
             has_verified_clock: AtomicBool::new(false),
             reservations: Reservations::default(),
             recent_faults: RecentFaults::default(),
+            audit_uploads: AuditUploads::default(),
             observations: Observations::default(),
             timeline_swaps: tokio::sync::broadcast::Sender::new(MAX_QUEUED_TIMELINE_SWAPS),
             test_assignment_pacer: test_assignment_pacer.into(),
