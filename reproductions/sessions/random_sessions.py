@@ -58,7 +58,7 @@ class Session:
 
     def run_to_boundary(self, server):
         uri = server.reads_uri if self.script.is_read_only else server.writes_uri
-        self.client = WireClient(uri, timeout_seconds=90, application_name=self.name)
+        self.client = WireClient(uri, timeout_seconds=90, uses_tls=server.uses_tls, application_name=self.name)
         for step in self.script.steps[: self.step_count]:
             self.client.send_messages(step.message + (b"" if step.is_batch_end or not step.final_tags else FLUSH))
             self.is_skipping &= not step.is_batch_end
@@ -112,8 +112,8 @@ def run_concurrently(function, sessions):
 
 
 class Server:
-    def __init__(self, admin_uri, writes_uri, reads_uri, file_path):
-        self.admin_uri, self.file_path = admin_uri, file_path
+    def __init__(self, admin_uri, writes_uri, reads_uri, file_path, uses_tls=False):
+        self.admin_uri, self.file_path, self.uses_tls = admin_uri, file_path, uses_tls
         login = {"user": "dispatch", "password": "dispatch"}
         self.writes_uri, self.reads_uri = (make_conninfo(uri, **login) for uri in (writes_uri, reads_uri))
         run_query(admin_uri, SCHEMA)
@@ -147,12 +147,11 @@ class Server:
         return dict(run_query(self.admin_uri, "SELECT owner, array_agg(id ORDER BY id) FROM ledger GROUP BY owner"))
 
 
-def start_servers(context, settings=None):
-    database = Database(
-        context, cluster_flags=FAST_STORAGE_FLAGS, database_flags=("--set=max_connections=300",), settings=settings
-    )
+def start_servers(context, settings=None, uses_tls=False):
+    flags = (*FAST_STORAGE_FLAGS, "--tls") if uses_tls else FAST_STORAGE_FLAGS
+    database = Database(context, cluster_flags=flags, database_flags=("--set=max_connections=300",), settings=settings)
     stock_uri, file_path = start_stock_server(context), database.cluster.directory / "continue"
-    server = Server(database.writes_uri, database.writes_uri, database.reads_uri, file_path)
+    server = Server(database.writes_uri, database.writes_uri, database.reads_uri, file_path, uses_tls)
     return database, server, Server(stock_uri, stock_uri, stock_uri, file_path)
 
 
@@ -219,10 +218,10 @@ def check_random_sessions_equal_stock_across_swap(context):
 def check_random_sessions_equal_stock_across_migration_and_swap(context):
     """Trigger: at each boundary, a table is replaced and a role renamed while a swap waits. Control: no swap.
 
-    The gateway spreads the sessions over four threads.
+    The sessions use TLS, and the gateway spreads them over four threads.
     """
     settings = {"gateway.forwarding_threads": 4, "gateway.max_thread_utilization_percent": 0}
-    database, server, stock_server = start_servers(context, settings)
+    database, server, stock_server = start_servers(context, settings, uses_tls=True)
 
     def run_sessions(target, sessions, index, should_swap):
         blockers = [session for session in sessions if session.last_step.may_block]

@@ -242,6 +242,12 @@ class Script:
             self.add_step(encode_bind(name) + encode_execute() + SYNC, b"Z")
         self.add_query("RESET ROLE")
 
+    def add_unread_result(self):
+        """The client pauses before it reads a result that exceeds the sockets' buffers."""
+        query = "SELECT repeat(number::text, 100000) FROM generate_series(1, 100) number"
+        self.add_step(encode_query(query), b"", is_unfinished=not self.is_read_only)
+        self.add_step(b"", b"Z")
+
     def add_listener(self):
         self.is_listening = True
         self.add_query("LISTEN jobs")
@@ -269,7 +275,12 @@ WRITING_BLOCKS = [
 ]
 # The blocks for each value of is_read_only.
 DEFAULT_BLOCKS = {True: COMMON_BLOCKS, False: COMMON_BLOCKS + WRITING_BLOCKS}
-MIGRATION_READS = [Script.add_flushed_statement, Script.add_migrated_statement, Script.add_reader]
+MIGRATION_READS = [
+    Script.add_flushed_statement,
+    Script.add_migrated_statement,
+    Script.add_reader,
+    Script.add_unread_result,
+]
 MIGRATION_BLOCKS = {True: MIGRATION_READS, False: [*MIGRATION_READS, Script.add_procedure, Script.add_writer]}
 
 

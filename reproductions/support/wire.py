@@ -6,6 +6,7 @@ import hashlib
 import hmac
 import secrets
 import socket
+import ssl
 import struct
 
 from psycopg.conninfo import conninfo_to_dict
@@ -13,6 +14,7 @@ from psycopg.conninfo import conninfo_to_dict
 from reproductions.harness import require_condition
 
 CANCEL_REQUEST_CODE = 80877102
+SSL_REQUEST_CODE = 80877103
 
 
 def encode_text(value):
@@ -74,11 +76,17 @@ def list_errors(responses):
 class WireClient:
     """Responses are short strings, such as 'D:1|a', 'C:SELECT 1', 'E:42P01', 'A:channel:payload' and 'Z:I'."""
 
-    def __init__(self, uri, timeout_seconds=20, minor_version=0, **startup_parameters):
+    def __init__(self, uri, timeout_seconds=20, minor_version=0, uses_tls=False, **startup_parameters):
         options = conninfo_to_dict(uri)
         self.address = (options["host"].split(",")[0], int(options["port"].split(",")[0]))
         self.socket = socket.create_connection(self.address, timeout_seconds)
         self.socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        if uses_tls:
+            self.socket.sendall(encode_message(b"", struct.pack("!i", SSL_REQUEST_CODE)))
+            require_condition(self.socket.recv(1) == b"S", "the server offers no TLS")
+            tls_context = ssl.create_default_context()
+            tls_context.check_hostname, tls_context.verify_mode = False, ssl.CERT_NONE
+            self.socket = tls_context.wrap_socket(self.socket)
         self.buffer, self.parameters, self.cancel_key, self.last_error = bytearray(), {}, b"", ""
         fields = {"user": options["user"], "database": options["dbname"], "options": options.get("options", "")}
         pairs = b"".join(

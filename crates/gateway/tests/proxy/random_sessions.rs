@@ -132,7 +132,10 @@ impl Participant<'_> {
     async fn run_step(&mut self, step: Step) -> Result<Vec<String>, String> {
         let result = self.try_step(step).await;
         // A message can have the name of a protocol-level statement, which differs between the clients.
-        result.map_err(|error| format!("{:?}", error.code().unwrap_or_else(|| panic!("{step:?}: {error:?}"))))
+        result.map_err(|error| {
+            let found = error.as_db_error().filter(|error| error.severity() == "ERROR");
+            format!("{:?}", found.unwrap_or_else(|| panic!("{step:?}: {error:?}")).code())
+        })
     }
 
     async fn try_step(&mut self, step: Step) -> Result<Vec<String>, tokio_postgres::Error> {

@@ -118,6 +118,28 @@ async fn request_behind_a_failed_restoration_does_not_run() {
     assert_eq!(setup.servers[1].run_sql("select count(*) from items").unwrap(), "0");
 }
 
+/// The lock on `pg_attribute` stops the restoration between two catalog rows of the sequence.
+#[tokio::test(flavor = "multi_thread")]
+async fn move_survives_a_concurrent_drop_of_the_last_sequence() {
+    let setup = Setup::start().await;
+    let administrator = Connection::open(&setup.servers[0].get_uri().parse().unwrap()).await.unwrap();
+    administrator.run_sql("create sequence numbers").await;
+    let connection = setup.connect().await;
+    let server = ServerAddress { compute: ComputeId(rand::random()), ..setup.get_address(0) };
+    setup.send_call(PrepareSwap { branch: MAIN, replacement: server.clone(), expires_after: TIMEOUT }).await;
+    connection.run_sql("select nextval('numbers')").await;
+    administrator.run_sql("begin; drop sequence numbers; lock pg_attribute").await;
+    setup.send_call(build_hold(HoldLimits::default(), TIMEOUT)).await;
+    setup.send_call(ResumeConnections { branch: MAIN, server: Some(server), terminated: None }).await;
+    let wait_for_restoration = "set local statement_timeout = '60s'; do $$ begin
+        while not exists (select from pg_locks where not granted and relation = 'pg_attribute'::regclass) loop
+            perform pg_sleep(0.01);
+        end loop; end $$; commit";
+    administrator.run_sql(wait_for_restoration).await;
+    let error = connection.client.batch_execute("select lastval()").await.unwrap_err();
+    assert_error(&error, &SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE, "lastval is not yet defined");
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn restoration_with_a_wrong_key_is_refused() {
     use branchline_session_protocol::{RESTORE_QUERY, Restoration, SessionKey, encode_message};

@@ -126,7 +126,13 @@ pub fn restore_sequences(values: &SequenceValues) {
                 sys::hash_search(SEQUENCES.get_table(), key, sys::HASH_ENTER, ptr::null_mut()).cast();
             entry.write(SequenceEntry { sequence, has_value: true, ..Default::default() });
             if values.last_sequence == Some(sequence) {
-                select_last_entry(entry);
+                // Without the lock, a `DROP` can commit between two of the relation's catalog rows. Then `lastval` has no value.
+                if sys::ConditionalLockRelationOid(sequence, sys::AccessShareLock) {
+                    select_last_entry(entry);
+                } else {
+                    discard_error(|| select_last_entry(entry));
+                }
+                (*entry).local_transaction = 0;
             }
             (*entry).current_value = value;
             (*entry).last_reserved_value = value;
@@ -140,6 +146,19 @@ pub fn restore_sequences(values: &SequenceValues) {
 /// # Safety
 /// A transaction is open.
 unsafe fn create_table() {
+    // SAFETY: the caller guarantees it.
+    unsafe {
+        discard_error(|| {
+            sys::nextval_internal(0, false);
+        })
+    }
+}
+
+/// Runs `action` in a subtransaction, which is rolled back.
+///
+/// # Safety
+/// A transaction is open, and `action` owns nothing that has a destructor.
+unsafe fn discard_error(action: impl FnOnce()) {
     // SAFETY: this is the sequence of `PG_TRY` around a subtransaction.
     unsafe {
         let (memory_context, owner) = (sys::CurrentMemoryContext, sys::CurrentResourceOwner);
@@ -148,7 +167,7 @@ unsafe fn create_table() {
         let was_exiting_on_error = (&raw mut sys::ExitOnAnyError).replace(false);
         cee_scape::call_with_sigsetjmp(false, |jump_buffer| {
             sys::PG_exception_stack = ptr::from_ref(jump_buffer).cast_mut().cast();
-            sys::nextval_internal(0, false);
+            action();
             0
         });
         sys::ExitOnAnyError = was_exiting_on_error;
@@ -170,8 +189,6 @@ unsafe fn select_last_entry(entry: *mut SequenceEntry) {
     // the same file number, without which `nextval` would discard the reserved value.
     unsafe {
         let sequence = (*entry).sequence;
-        // If it is granted, it keeps a `DROP` from committing while the relation's catalog rows are read.
-        sys::ConditionalLockRelationOid(sequence, sys::AccessShareLock);
         let relation = sys::RelationIdGetRelation(sequence);
         if relation.is_null() {
             return;
@@ -185,7 +202,6 @@ unsafe fn select_last_entry(entry: *mut SequenceEntry) {
             let was_read_only = (&raw mut sys::XactReadOnly).replace(false);
             sys::nextval_internal(sequence, false);
             sys::XactReadOnly = was_read_only;
-            (*entry).local_transaction = 0;
         }
         sys::RelationClose(relation);
     }
