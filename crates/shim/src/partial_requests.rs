@@ -30,11 +30,15 @@ pub fn amend_error(body: &[u8]) -> Option<Vec<u8>> {
 fn implies_no_commit(body: &[u8]) -> bool {
     // An error that the shim has encoded itself has no routine.
     let is_from_shim = is_raised_by_shim(body) || find_field(body, b"R").is_empty();
+    let severity = find_field(body, b"V");
     match find_field(body, b"C") {
+        b"08007" => false,
+        // The log can have a commit whose write to the local disk has failed.
+        _ if severity == b"PANIC" || (severity == b"FATAL" && is_from_shim) => true,
         b"40001" => is_from_shim,
         // The shim raises this code for a refusal, and encodes it only for the client's own timeout or cancel request.
         b"57014" => is_raised_by_shim(body),
-        b"57P01" => is_from_shim || find_field(body, b"V") == b"FATAL",
+        b"57P01" => is_from_shim || severity == b"FATAL",
         b"25006" => WAS_FORCED_READ_ONLY.load(Relaxed) || explain_read_only().is_some(),
         _ => false,
     }
