@@ -224,10 +224,12 @@ pub async fn recover_log(
         return Err(Error::refused("a forced recovery can lose acknowledged commits; pass --accept-data-loss"));
     }
     let record = controller.metadata.get_required::<BranchRecord>(&branch).await?;
+    let database = controller.metadata.get_required::<DatabaseRecord>(&branch.get_database()).await?;
     // Its parent's recovery has discarded its fork point, so it is purged.
     if record.has_lost_history() {
         return Ok((None, Vec::new()));
     }
+    crate::needed_recoveries::delete_temporary_copies(controller, &database, &record).await?;
     let force_recovery = || async {
         let end = controller.log.force_recovery(branch).await?;
         if !controller.metadata.get_required::<LogRecord>(&branch).await?.incarnation.starts_at(end.lsn) {
@@ -246,7 +248,7 @@ pub async fn recover_log(
         Ok((transaction, Some(RecoveredEnd { lsn: end.lsn, time: end.commit_time })))
     };
     let end = request.commit_once(controller, "recover", force_recovery).await?;
-    if record.deleted_at.is_some() {
+    if !crate::needed_recoveries::can_have_clients(&database, &record) {
         return Ok((end, Vec::new()));
     }
     let assignment = computes::assign_compute(controller, branch, Priority::TestBranch);

@@ -35,9 +35,7 @@ impl Backup {
 /// command can delete them.
 pub fn delete_temporary_branches(backup: &mut Backup) {
     for branch in backup.list_records::<BranchRecord>() {
-        if branch.deleted_at.is_none()
-            && (branch.is_schema_copy() || matches!(branch.masking, Some(Masking::Running { .. })))
-        {
+        if branch.deleted_at.is_none() && branch.is_temporary_copy() {
             backup.entries.remove(&format_key::<ComputeRecord>(&branch.id));
             backup.put_record(&BranchRecord { deleted_at: Some(Timestamp::now()), ..branch });
         }

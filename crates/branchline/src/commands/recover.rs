@@ -1,7 +1,7 @@
 //! `branchline branch recover`.
 
 use branchline_controller::api::{Branch, NeededRecovery, RecoverBranch};
-use branchline_types::{Error, Result, ResultExt};
+use branchline_types::{Error, ErrorKind, Result, ResultExt};
 use futures::{StreamExt, stream};
 use reqwest::Method;
 
@@ -63,7 +63,11 @@ impl RecoverArguments {
         let recover_database = async |names: &[BranchName]| {
             let mut results = Vec::new();
             for name in names {
-                results.push(self.recover_branch(client, name).await.add_context(|| name));
+                match self.recover_branch(client, name).await {
+                    // An ancestor's recovery has purged this deleted branch.
+                    Err(error) if error.kind == ErrorKind::NotFound && name.branch.contains('@') => {}
+                    result => results.push(result.add_context(|| name)),
+                }
                 progress.inc(1);
             }
             results
@@ -76,8 +80,8 @@ impl RecoverArguments {
         };
         let branches: Vec<_> = results.iter().flatten().collect();
         let lines: String = results.iter().map(format_line).collect();
-        let text = format!("{} of {} branches were recovered.{lines}", branches.len(), names.len());
-        if branches.len() < names.len() {
+        let text = format!("{} of {} branches were recovered.{lines}", branches.len(), results.len());
+        if branches.len() < results.len() {
             return Err(Error::internal(text));
         }
         output.print_result(&branches, |_| text)

@@ -287,11 +287,7 @@ async fn recover_branch(
     Path((database, branch)): Path<(String, String)>,
     Body(options): Body<RecoverBranch>,
 ) -> ApiResult<Branch> {
-    let database = find_database(&controller, &database).await?;
-    let branch = match crate::needed_recoveries::find_deleted_branch(&controller, &database, &branch).await? {
-        Some(deleted) => deleted.id,
-        None => find_branch(&controller, &database, &branch).await?.id,
-    };
+    let (database, branch) = crate::needed_recoveries::find_listed_branch(&controller, &database, &branch).await?;
     let (recovered_end, disabled_subscriptions) = restore::recover_log(&controller, &request, branch, &options).await?;
     Ok(Json(Branch {
         recovered_end,

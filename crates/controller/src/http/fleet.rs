@@ -65,5 +65,5 @@ async fn list_events(State(controller): Shared, QueryString(query): QueryString<
 
 #[utoipa::path(get, path = "/v1/recoveries", responses((status = OK, body = [NeededRecovery])))]
 async fn list_needed_recoveries(State(controller): Shared) -> ApiResult<Vec<NeededRecovery>> {
-    Ok(Json(needed_recoveries::list_branches(&controller, &select_databases(&controller, None).await?).await?))
+    Ok(Json(needed_recoveries::list_branches(&controller).await?))
 }

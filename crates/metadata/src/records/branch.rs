@@ -100,6 +100,11 @@ impl BranchRecord {
         self.name == Self::SCHEMA_COPY_NAME
     }
 
+    /// Tells whether the branch exists only for a running `branch diff` or masking.
+    pub fn is_temporary_copy(&self) -> bool {
+        self.is_schema_copy() || matches!(self.masking, Some(Masking::Running { .. }))
+    }
+
     /// Returns the ID that a reset does not change.
     pub fn get_original_id(&self) -> BranchId {
         self.original_id.unwrap_or(self.id)
