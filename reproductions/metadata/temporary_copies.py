@@ -76,7 +76,7 @@ def check_recovery_succeeds_after_loss_of_log_disks_during_branch_diff(context):
 @define_case(timeout_seconds=240)
 def check_recovery_succeeds_after_loss_of_log_disks_during_masking(context):
     """Trigger: a masking is running at the loss. Control: `job cancel` has ended it."""
-    cluster, uri = start_shop(context)
+    cluster, _ = start_shop(context)
     rules_path = cluster.directory / "rules.toml"
     rules_path.write_text(SLOW_MASKING_RULES)
     start_thread(cluster.run_command, "template", "create", "shop/masked", "--rules", rules_path)
