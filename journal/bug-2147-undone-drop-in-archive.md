@@ -25,6 +25,10 @@ contents are in no later record. So a fix must hide the record or write the cont
 |Hold those commits in the shim until the drop has committed|`dropdb` logs the record through internal calls, so the shim can only hold them for the whole statement, which includes a checkpoint. `--at-lsn` would still reach the point|
 |Refuse to give such a branch `writes`, or stop its archiving, until a base backup exists|A crash cannot be refused. Stopping the archive takes recovery from all other databases too, and a refused move prolongs the incident, while neither puts the database into an earlier backup's recovery|
 
+One option is untried. `remove_dbtablespaces` skips a directory whose `lstat` fails, so the shim can hide the directories from `dropdb`. It would then remove and log
+them after the commit, as `SET TABLESPACE` does. That record must have no XID, so it cannot come from a commit callback. Storage must also remove the
+directories at the commit, for a crash in between.
+
 The remaining result is that of stock PostgreSQL at the same point, and it is an error, not a wrong answer: the database refuses
 connections. A base backup of the branch has the database, so `restore` asks for one when the first shard has such a removal pending at the fork
 (`restored_state.needs_base_backup`). Nothing reports it after a crash or `branch create`.
