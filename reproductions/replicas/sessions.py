@@ -3,7 +3,7 @@
 import random
 import time
 
-from psycopg.conninfo import make_conninfo
+from psycopg.conninfo import conninfo_to_dict, make_conninfo
 
 from reproductions.endpoints.replicas import IS_REPLICA, get_endpoints, list_replica_pids, list_replicas
 from reproductions.harness import (
@@ -21,6 +21,7 @@ from reproductions.harness import (
     wait_until,
 )
 from reproductions.replicas.answers import CREATE_ORDERS, start_database
+from reproductions.support.access import replace_login
 from reproductions.support.databases import CLUSTER_FLAGS
 from reproductions.support.nodes import pause_processes
 from reproductions.support.sessions import BEGIN_REPORT, get_process_title
@@ -189,3 +190,28 @@ def check_cancel_request_ends_query_that_waits_for_replay(context):
         time.sleep(0.2)
     result = request.result(30)
     assert_equal("SQLSTATE or rows of the cancelled query", getattr(result, "sqlstate", result), "57014")
+
+
+@define_case(timeout_seconds=120)
+def check_serializable_sessions_survive_the_first_replica(context):
+    """An endpoint gets a replica. Trigger: its sessions have the default isolation level serializable. Control: repeatable read."""
+    level = "serializable" if context.should_inject_fault else "repeatable read"
+    assignment = f"SET default_transaction_isolation = '{level}'"
+    statements = (
+        CREATE_ORDERS,
+        "CREATE ROLE auditor SUPERUSER LOGIN PASSWORD 'secret'",
+        f"ALTER ROLE auditor {assignment}",
+    )
+    database, uri = start_database(context, 0, *statements)
+    options = conninfo_to_dict(uri)["options"] + " -c default_transaction_isolation=" + level.replace(" ", "\\ ")
+    uris = (uri, make_conninfo(uri, options=options), replace_login(uri, "auditor", "secret"), uri)
+    *connections, movable_connection = map(context.open_connection, uris)
+    run_statement(connections[0], assignment)
+    database.cluster.require_command("endpoint", "update", "shop", "reports", "--replicas=1")
+    has_moved = wait_until(lambda: run_statement(movable_connection, f"SELECT {IS_REPLICA}")[0][0], 60)
+    require_condition(has_moved, "movable_connection stayed on the primary")
+    query = "SELECT count(*), current_setting('transaction_isolation') FROM customers"
+    for _ in range(10):
+        results = [try_statement(connection, query) for connection in connections]
+        assert_equal("results with SET, startup options and ALTER ROLE", results, [[(1000, level)]] * 3)
+        time.sleep(0.2)

@@ -9,14 +9,17 @@ use std::io::{self, IoSlice};
 use std::os::fd::AsFd;
 use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
+use std::time::{Duration, Instant};
 
 use branchline_page_protocol::{ForkSize, SlruSegment, StartState};
 use branchline_postgres_format::{DatabaseDirectory, RelationPath, Slru};
-use branchline_types::{Fork, Key, PAGE_SIZE, RelationFork, RelationId, Result, ResultExt};
+use branchline_types::{Error, Fork, Key, PAGE_SIZE, RelationFork, RelationId, Result, ResultExt};
 use rustix::fs::{FlockOperation, Mode, OFlags};
 use rustix::io::Errno;
 
-use crate::{Backend, LocalFile, PageReader, SharedServer, SizeKey};
+use crate::{Backend, CANCEL_DELAY, LocalFile, PageReader, SharedServer, SizeKey};
+
+const MIN_LOCK_POLL_INTERVAL: Duration = Duration::from_micros(100);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum FileClass {
@@ -112,6 +115,7 @@ pub fn load_slru_file(
     server: &SharedServer,
     slru: Slru,
     number: u32,
+    is_cancelled: impl Fn() -> bool,
     read_segment: impl FnOnce(SlruSegment) -> Result<Vec<u8>>,
 ) -> Result<()> {
     let segment = SlruSegment { slru, number, page_count: 0 };
@@ -121,7 +125,7 @@ pub fn load_slru_file(
     }
     let load_contents = || -> Result<()> {
         let file = open_directly(path.as_ref(), OFlags::empty(), FileClass::Remote)?;
-        lock_file(&file)?;
+        lock_file(&file, is_cancelled)?;
         let status = server.read_verified_status(SizeKey::for_slru_segment(&segment), || rustix::fs::fstat(&file))?;
         if FileClass::from_mode(status.st_mode) == FileClass::Remote {
             let page_count = (status.st_size as u64 / PAGE_SIZE as u64) as u32;
@@ -140,8 +144,20 @@ fn open_directly(path: &Path, flags: OFlags, class: FileClass) -> io::Result<Fil
     Ok(rustix::fs::open(path, flags | OFlags::WRONLY | OFlags::CLOEXEC, Mode::from_raw_mode(class.get_mode()))?.into())
 }
 
-pub(crate) fn lock_file(file: &File) -> io::Result<()> {
-    Ok(rustix::io::retry_on_intr(|| rustix::fs::flock(file, FlockOperation::LockExclusive))?)
+/// The lock's holder can wait for a page server for any time.
+fn lock_file(file: &File, is_cancelled: impl Fn() -> bool) -> Result<()> {
+    let start_time = Instant::now();
+    loop {
+        match rustix::fs::flock(file, FlockOperation::NonBlockingLockExclusive) {
+            Err(Errno::WOULDBLOCK) if start_time.elapsed() >= CANCEL_DELAY && is_cancelled() => {
+                return Err(Error::unavailable("the read was cancelled while another one waited for a page server"));
+            }
+            Err(Errno::WOULDBLOCK) => {
+                std::thread::sleep((start_time.elapsed() / 8).clamp(MIN_LOCK_POLL_INTERVAL, CANCEL_DELAY / 10))
+            }
+            result => return Ok(result.map_err(io::Error::from)?),
+        }
+    }
 }
 
 fn create_file(path: &Path, class: FileClass) -> Result<File> {

@@ -2,6 +2,8 @@
 
 use branchline_rpc::calls::gateway::ServerAddress;
 
+use branchline_session_protocol::SessionState;
+
 use super::{Departure, Session, is_server_ending};
 use crate::backend::Backend;
 use crate::control::SwapState;
@@ -34,8 +36,25 @@ impl Session<'_> {
             let is_swapping = || swap.generation != 0 || self.gateway.is_replaced(target);
             let is_reader = !target.is_replica && !self.relay.tracker.is_idle() && is_swapping();
             let is_unmovable = self.was_balancing_refused || state.blocking_reason.is_some() || state.is_listening();
-            self.handle.route.set_pinned(is_reader || is_unmovable);
+            let needs_primary = !target.is_replica && self.has_serializable_default(state);
+            self.handle.route.set_pinned(is_reader || is_unmovable || needs_primary);
         }
+    }
+
+    /// A replica would refuse each transaction that names no isolation level.
+    fn has_serializable_default(&self, state: &SessionState) -> bool {
+        const NAME: &[u8] = b"default_transaction_isolation";
+        const VALUE: &[u8] = b"serializable";
+        let mut settings = state.settings.iter().chain(&state.defaults);
+        if let Some(setting) = settings.find(|setting| setting.name.as_bytes() == NAME) {
+            return setting.value.as_bytes() == VALUE;
+        }
+        let contains =
+            |text: &[u8], part: &[u8]| text.windows(part.len()).any(|found| found.eq_ignore_ascii_case(part));
+        self.login
+            .parameters
+            .iter()
+            .any(|(name, value)| (name.eq_ignore_ascii_case(NAME) || name == b"options") && contains(value, VALUE))
     }
 
     /// Returns the session's previous backend after `target` has refused a move that may only have balanced the load.

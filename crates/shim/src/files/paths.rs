@@ -109,7 +109,7 @@ pub fn open_file(path: DataPath, flags: OFlags, mode: Mode) -> CallResult<OwnedF
     if let Some((slru, number)) = parse_slru_path(path.relative) {
         // An error in a critical section, such as a commit's status update, would stop the server.
         let is_cancelled = || read_global!(CritSectionCount) == 0 && CurrentProcess.is_cancelled();
-        load_slru_file(get_server(), slru, number, |segment| {
+        load_slru_file(get_server(), slru, number, is_cancelled, |segment| {
             use_page_reader(|reader| reader.read_slru_segment(segment, is_cancelled))
         })?;
     }
