@@ -19,8 +19,13 @@ call of SPI, and the call and the statements of a volatile SQL function. A new t
 So a function's snapshots share a read index until anything can reveal that time has passed, and for at most 10 ms. Such an execution equals
 one that took no time. These options were judged from the source, not built.
 
+**Failed attempt.** The first fix also waited after each send to the client, and never ended a wait early. Beside four writers, 30 of 40 scans that called a
+function for each row then lost their connection: the scan waited for replay, which waited for the scan's pin. Sending reveals nothing, because a client
+cannot tell how far the server has run ahead. A wait that only the 10 ms cause is now postponed while replay needs that pin.
+
 **Cost.** Each later statement of a query string or a pipeline waits one round trip, unless its transaction has a fixed snapshot. So does
-each snapshot in a function after a clock read or a sent message. Volatile SQL functions that are not inlined pass the function hook.
+each snapshot in a function after a clock read. On a loaded machine, with test builds, a pipeline of 500 reads took 118-129 ms instead of 17-19 ms, and 20,000 calls of a
+volatile function took 121-131 ms instead of 89-99 ms. Volatile SQL functions that are not inlined pass the function hook.
 
 **Tests.** `later_snapshots_of_a_request_on_a_replica_are_fresh`, `later_transaction_of_a_request_on_a_replica_is_fresh`,
-`request_on_a_replica_starts_no_transaction_on_the_previous_branch`.
+`request_on_a_replica_starts_no_transaction_on_the_previous_branch`, `scan_with_volatile_function_survives_pruning`.

@@ -1,15 +1,19 @@
 """Snapshots that a request takes long after its arrival on a replica."""
 
+import random
 import time
 
 from reproductions.endpoints.replicas import CREATE_COUNTER, list_replicas
 from reproductions.harness import (
+    QueryFailure,
     assert_equal,
+    assert_true,
     define_case,
     require_condition,
     run_query,
     run_statement,
     start_thread,
+    try_query,
     wait_until,
 )
 from reproductions.replicas.answers import start_database
@@ -84,3 +88,23 @@ def check_later_snapshots_of_a_request_on_a_replica_are_fresh(context):
         time.sleep(0.5)
     stale_requests = [request for request, result in zip(REQUESTS, results, strict=True) if result.result(30) != 1]
     assert_equal("requests that missed the commit", stale_requests, [])
+
+
+@define_case(timeout_seconds=120)
+def check_scan_with_volatile_function_survives_pruning(context):
+    """A scan takes a snapshot for each row, for longer than one read index lasts. Trigger: the primary prunes its pages."""
+    row_count, scan_count = 20_000, 30
+    create_items = f"CREATE TABLE items (id int PRIMARY KEY, value int); INSERT INTO items SELECT generate_series(1, {row_count}), 0"
+    create_function = f"CREATE FUNCTION read_counter() RETURNS int LANGUAGE plpgsql AS 'BEGIN RETURN ({READ}); END'"
+    database, uri = start_database(context, 1, CREATE_COUNTER, create_items, create_function)
+
+    def update_item(connection):
+        connection.execute(f"UPDATE items SET value = value + 1 WHERE id = {random.randrange(row_count)}")
+
+    if context.should_inject_fault:
+        context.start_clients(database.writes_uri, [update_item] * 4)
+    results = [try_query(uri, "SELECT id, read_counter(), repeat('x', 60) FROM items") for _ in range(scan_count)]
+    failures = [result for result in results if isinstance(result, QueryFailure)]
+    # Replay rightly cancels a scan that has no CPU for 100 ms while it has the page pinned.
+    assert_true(len(failures) <= scan_count // 3, f"{len(failures)} of {scan_count} scans failed: {failures[:1]}")
+    return f"{len(failures)} of {scan_count} scans failed"

@@ -88,7 +88,11 @@ impl Notifier {
         self.waiter_count.load(SeqCst) > 0
     }
 
-    fn wait_with_interval<T>(&self, get_interval: impl Fn() -> Duration, mut poll: impl FnMut() -> Option<T>) -> T {
+    pub(crate) fn wait_with_interval<T>(
+        &self,
+        get_interval: impl Fn() -> Duration,
+        mut poll: impl FnMut() -> Option<T>,
+    ) -> T {
         loop {
             let sequence = self.sequence.load(SeqCst);
             if let Some(value) = poll() {

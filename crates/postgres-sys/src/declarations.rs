@@ -275,6 +275,8 @@ declare_postgres_interface! {
         PG_SASL_EXCHANGE_CONTINUE: c_int;
         PG_SASL_EXCHANGE_FAILURE: c_int;
         PG_SASL_EXCHANGE_SUCCESS: c_int;
+        PG_WAIT_IO: u32;
+        PG_WAIT_IPC: u32;
         PG_WAIT_LOCK: u32;
         PROCESS_UTILITY_SUBCOMMAND: ProcessUtilityContext;
         PROCOID: c_int;
@@ -336,6 +338,7 @@ declare_postgres_interface! {
         VISIBILITYMAP_ALL_VISIBLE: u8;
         WAIT_EVENT_ARCHIVER_MAIN: u32;
         WAIT_EVENT_CLIENT_READ: u32;
+        WAIT_EVENT_CLIENT_WRITE: u32;
         WAIT_EVENT_SAFE_SNAPSHOT: u32;
         WAIT_EVENT_SYNC_REP: u32;
         XACT_EVENT_ABORT: XactEvent;

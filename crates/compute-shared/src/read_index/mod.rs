@@ -9,13 +9,13 @@ mod tests;
 
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::{AtomicU32, AtomicU64};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use branchline_types::Lsn;
 use zerocopy::FromBytes;
 
 use crate::SharedServer;
-use crate::sync::{AtomicLsn, Notifier};
+use crate::sync::{AtomicLsn, Notifier, POLL_INTERVAL};
 
 /// Further read indexes merge with the latest one, which only delays its round.
 const MAX_PENDING_INDEXES: usize = 32;
@@ -64,8 +64,19 @@ impl ReadRounds {
 
     /// Returns false once `is_cancelled`, which it evaluates after each signal and at least every 100 ms.
     pub fn wait_for_admission(&self, round: u64, is_cancelled: impl Fn() -> bool) -> bool {
+        self.wait_for_admission_with_interval(round, None, is_cancelled)
+    }
+
+    /// `poll_interval` replaces those 100 ms.
+    pub fn wait_for_admission_with_interval(
+        &self,
+        round: u64,
+        poll_interval: Option<Duration>,
+        is_cancelled: impl Fn() -> bool,
+    ) -> bool {
         let poll = || if self.is_admitted(round) { Some(true) } else { is_cancelled().then_some(false) };
-        let is_admitted = self.get_admission_notifier(round).wait_for(poll);
+        let is_admitted =
+            self.get_admission_notifier(round).wait_with_interval(|| poll_interval.unwrap_or(POLL_INTERVAL), poll);
         if self.backlog_end.has_waiters() && !self.has_backlog() {
             self.backlog_end.notify_all();
         }

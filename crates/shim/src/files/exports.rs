@@ -19,7 +19,7 @@ use super::paths::{self, DataPath};
 use super::{CallResult, slot_files, wal, wal_directory};
 use crate::lease::check_lease;
 use crate::postgres::{borrow_text, find_client_socket, read_global, sys};
-use crate::replica::admission::{admit_input, expire_read_index, publish_replay_progress};
+use crate::replica::admission::{admit_input, expire_read_index, observe_sleep, publish_replay_progress};
 use crate::server::{find_server, get_server};
 use crate::socket_loan::{observe_wait_set, use_borrower};
 use crate::{early_release, pipeline};
@@ -422,7 +422,7 @@ export_functions! {
 
     fn [epoll_wait] (descriptor: c_int, events: *mut c_void, max_count: c_int, timeout: c_int) -> c_int {
         publish_replay_progress();
-        expire_read_index();
+        observe_sleep();
         let timeout = wal_directory::limit_wait_timeout(timeout);
         let no_mask = ptr::null::<c_void>();
         if pipeline::replace_standby_wait(crate::early_release::try_early_commit) {
@@ -441,11 +441,13 @@ export_functions! {
     }
 
     fn [send] (socket: c_int, buffer: *const c_void, count: usize, flags: c_int) -> isize {
-        expire_read_index();
         if find_client_socket() == Some(socket) {
             let bytes = slice::from_raw_parts(buffer.cast(), count);
             convert_result(early_release::send_when_durable(socket, bytes, send_to_client).map_err(Into::into))
         } else {
+            if crate::outbound::has_created_socket() {
+                expire_read_index();
+            }
             crate::outbound::shut_down_if_revoked(socket);
             let permission = if crate::release::may_send(socket) { Ok(()) } else { Err(Errno::PIPE.into()) };
             continue_call(permission, || syscall(libc::SYS_sendto, socket, buffer, count, flags, ptr::null::<c_void>(), 0))

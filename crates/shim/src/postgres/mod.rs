@@ -203,9 +203,13 @@ pub fn process_interrupts() {
     }
 }
 
-pub fn is_waiting_for_lock() -> bool {
+pub fn get_wait_class() -> u32 {
     const WAIT_CLASS_MASK: u32 = 0xFF00_0000;
-    get_wait_event() & WAIT_CLASS_MASK == sys::PG_WAIT_LOCK
+    get_wait_event() & WAIT_CLASS_MASK
+}
+
+pub fn is_waiting_for_lock() -> bool {
+    get_wait_class() == sys::PG_WAIT_LOCK
 }
 
 /// A parallel worker is excluded, although it inherits the settings of its leader.

@@ -4,7 +4,7 @@
 //! invalidations before it advances, so the same wait covers catalogs and cached plans.
 //!
 //! A later snapshot of the request needs a new read index once anything can have revealed that time has passed: the end of
-//! a statement or a transaction, a sleep, a message or the clock. Until then, the execution equals one that took no time.
+//! a statement or a transaction, a sleep, a lock wait, another server or the clock. Until then, the execution equals one that took no time.
 
 #![allow(unsafe_code)]
 
@@ -16,16 +16,16 @@ use std::time::{Duration, Instant};
 use crate::backend::get_replay_lsn;
 use crate::errors::{ADMIN_SHUTDOWN, FEATURE_NOT_SUPPORTED, STALE_ROUTE, raise_error};
 use crate::late_cancellation::keep_cancellation_during;
-use crate::postgres::{find_client_socket, process_interrupts, read_global, sys};
+use crate::postgres::{find_client_socket, get_wait_class, get_wait_event, process_interrupts, read_global, sys};
 use crate::server::{find_server, get_server};
 
 /// A session that can move then goes to another server. Each move costs a login, so a brief overload must cause none.
 const MOVE_TIMEOUT: Duration = Duration::from_secs(1);
 /// Long enough for a failover.
 const ADMISSION_TIMEOUT: Duration = Duration::from_secs(10);
-/// A round trip for each row's call of a volatile function would multiply a report's duration. It would also hold the scan's
-/// pin across replay, which then cancels the report.
+/// A round trip for each row's call of a volatile function would multiply a report's duration.
 const MAX_READ_INDEX_AGE: Duration = Duration::from_millis(10);
+const PIN_POLL_INTERVAL: Duration = Duration::from_millis(1);
 
 thread_local! {
     /// This process has a client's startup packet, and began its login on a replica.
@@ -71,11 +71,20 @@ pub fn admit_input(socket: c_int, byte_count: u64, has_loan: bool) {
 }
 
 fn hold_back_input() {
-    keep_cancellation_during(wait_for_read_index);
+    keep_cancellation_during(|| wait_for_read_index(false));
 }
 
 pub fn expire_read_index() {
     ADMISSION_TIME.set(None);
+}
+
+/// Runs before the process sleeps. Waits for pages, for parallel workers and for space in the client's socket are part of a scan.
+pub fn observe_sleep() {
+    if !matches!(get_wait_class(), sys::PG_WAIT_IO | sys::PG_WAIT_IPC)
+        && get_wait_event() != sys::WAIT_EVENT_CLIENT_WRITE
+    {
+        expire_read_index();
+    }
 }
 
 fn serves_replica_client() -> bool {
@@ -91,7 +100,7 @@ pub fn needs_read_index() -> bool {
 
 /// Waits inside a request. The caller can raise an error, and take a lock.
 pub fn renew_read_index() {
-    wait_for_read_index();
+    wait_for_read_index(ADMISSION_TIME.get().is_some());
     // SAFETY: a lock's acquisition does the same. A transaction that has its locks would otherwise keep its cached plans.
     unsafe {
         if sys::IsTransactionState() {
@@ -104,12 +113,20 @@ pub fn renew_read_index() {
 /// that `later_snapshots` does not precede, such as one that is pipelined behind an error.
 pub fn renew_routes() {
     if serves_replica_client() && read_global!(ParallelWorkerNumber) < 0 && ADMISSION_TIME.get().is_none() {
-        wait_for_read_index();
+        wait_for_read_index(false);
     }
 }
 
 /// After a promotion it returns at once, and the writer's lease takes the place of the read index.
-fn wait_for_read_index() {
+///
+/// With `may_postpone`, it also returns without a read index while replay waits for this process's pin. Replay would otherwise
+/// cancel a scan that is about to release it, and still does so if that takes `max_standby_streaming_delay`.
+fn wait_for_read_index(may_postpone: bool) {
+    // SAFETY: the function only reads this process's pins.
+    let must_postpone = || may_postpone && unsafe { sys::HoldingBufferPinThatDelaysRecovery() };
+    if must_postpone() {
+        return;
+    }
     let server = get_server();
     let (round, start_time) = (server.get_read_rounds().join_round(), Instant::now());
     let check_wait = || {
@@ -122,10 +139,12 @@ fn wait_for_read_index() {
         } else if duration >= ADMISSION_TIMEOUT {
             raise_error(sys::FATAL, ADMIN_SHUTDOWN, format_message());
         }
-        !server.is_replica()
+        !server.is_replica() || must_postpone()
     };
-    server.get_read_rounds().wait_for_admission(round, check_wait);
-    ADMISSION_TIME.set(Some(Instant::now()));
+    let poll_interval = may_postpone.then_some(PIN_POLL_INTERVAL);
+    if server.get_read_rounds().wait_for_admission_with_interval(round, poll_interval, check_wait) {
+        ADMISSION_TIME.set(Some(Instant::now()));
+    }
 }
 
 /// Tells whether a gateway can send everything since the last `ReadyForQuery` to another server.
