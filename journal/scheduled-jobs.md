@@ -44,9 +44,9 @@ and `on`. Waiting only keeps workers from failing in a loop. It uses the shim's 
 
 ## Jobs behind a proxy
 
-A proxy's connection has the same bytes for a job as for a client, so two requests remain that a pause does not stop: one that the proxy
-delivers after the pause, and one that the job's statement has sent over a further connection. The same holds for a job that calls
-any service which then writes. The second case is `nested_statement_behind_proxy_does_not_commit_after_pause`.
+A proxy's connection has the same bytes for a job as for a client, so a pause does not stop a request that the proxy
+delivers afterwards. The same holds for a job that calls any service which then writes. A request that the job's statement has sent over a further
+connection [ends with that statement](bug-nested-statement-outlasted-pause.md).
 
 |Option|Why it was not built|
 |---|---|

@@ -430,6 +430,7 @@ export_functions! {
         } else {
             let timeout = crate::release::limit_reader_wait(early_release::prepare_sleep(timeout));
             let timeout = crate::late_cancellation::interrupt_lock_wait(timeout);
+            let timeout = crate::scheduled_jobs::watch_client(descriptor, timeout);
             syscall(libc::SYS_epoll_pwait, descriptor, events, max_count, timeout, no_mask, 0)
         }
     }

@@ -73,14 +73,16 @@ pub fn record_input() {
     INPUT_VERSION.store(get_server().get_min_job_version(), Relaxed);
 }
 
+pub fn get_input_version() -> u64 {
+    INPUT_VERSION.load(Relaxed)
+}
+
 /// A proxy can hide a job's address, but the pause has then closed its connection. So a request that has outlasted both a
-/// pause and its client does not commit.
-pub fn check_abandoned_request() {
-    let has_pause = get_server().has_job_pause_since(INPUT_VERSION.load(Relaxed));
-    let Some(socket) = find_client_socket().filter(|_| has_pause) else { return };
+/// pause and its client must not commit.
+pub fn is_request_abandoned() -> bool {
+    let has_pause = get_server().has_job_pause_since(get_input_version());
+    let Some(socket) = find_client_socket().filter(|_| has_pause) else { return false };
     let mut descriptor = libc::pollfd { fd: socket, events: libc::POLLRDHUP, revents: 0 };
     // SAFETY: the structure outlives the call.
-    if unsafe { libc::poll(&mut descriptor, 1, 0) } > 0 {
-        exit_process();
-    }
+    unsafe { libc::poll(&mut descriptor, 1, 0) > 0 }
 }

@@ -11,6 +11,7 @@
 mod connections;
 mod gateway_connections;
 mod launcher;
+mod relayed_requests;
 mod revocation;
 
 use std::ptr;
@@ -20,6 +21,7 @@ pub use self::connections::check_input;
 use self::connections::is_job_connection;
 pub use self::gateway_connections::{check_client_address, is_gateway_job_connection, unmark_socket};
 use self::launcher::find_launcher;
+pub use self::relayed_requests::watch_client;
 use crate::errors::{ADMIN_SHUTDOWN, READ_ONLY_SQL_TRANSACTION, raise_error, report_message};
 use crate::interception::{Call, Interception, define_interceptions};
 use crate::postgres::{borrow_text, find_client_socket, read_global, sys};
@@ -77,7 +79,9 @@ pub fn check_admission() {
 
 /// Runs before a transaction commits or prepares a write.
 pub fn check_worker_commit() {
-    gateway_connections::check_abandoned_request();
+    if gateway_connections::is_request_abandoned() {
+        exit_process();
+    }
     if find_launcher().is_some_and(|launcher| launcher.is_read_only) {
         let message = "cannot commit a write: the endpoint of the session that launched this worker is read-only";
         raise_error(sys::ERROR, READ_ONLY_SQL_TRANSACTION, message.to_owned());
@@ -87,6 +91,10 @@ pub fn check_worker_commit() {
 /// Runs after each transaction, unless its statement continues. An idle scheduler may have chosen a job that the user then
 /// corrects during a pause, so its admission stays published if a restart can soon discard that choice.
 pub fn finish_transaction() {
+    // The sockets of an exiting process are still open.
+    if !read_global!(proc_exit_inprogress) {
+        relayed_requests::remove_request();
+    }
     // SAFETY: the entry lives as long as the process.
     let read_delay = |worker: *mut _| unsafe { sys::BackgroundWorker::bgw_restart_time.read_value(worker) };
     if revocation::is_published()
