@@ -11,8 +11,8 @@ use parking_lot::Mutex;
 
 use crate::records::RequestRecord;
 
-/// A message can quote the request's body.
-const MAX_STORED_MESSAGE_BYTES: usize = 16 << 10;
+/// A message can quote the request, and any token can store one for a day. Only a repeated attempt gets the shortened text.
+const MAX_STORED_MESSAGE_BYTES: usize = 768;
 
 /// One delivery of a request that has an idempotency key.
 #[derive(Debug)]
@@ -88,7 +88,7 @@ impl Attempt {
             if has_unseen_step {
                 error = error.report_change("another attempt of this request has begun its change");
             }
-            let message = error.message[..error.message.floor_char_boundary(MAX_STORED_MESSAGE_BYTES)].to_owned();
+            let message = shorten_message(&error.message);
             match self.swap_state(metadata, Transaction::new(), Some(Error { kind: error.kind, message }), now).await {
                 Ok(Some(_)) => break,
                 Ok(None) => has_unseen_step = true,
@@ -100,6 +100,16 @@ impl Attempt {
         }
         error
     }
+}
+
+/// Removes the middle, because a message ends with its cause or its hint.
+fn shorten_message(message: &str) -> String {
+    if message.len() <= MAX_STORED_MESSAGE_BYTES {
+        return message.to_owned();
+    }
+    let head_end = message.floor_char_boundary(MAX_STORED_MESSAGE_BYTES / 2);
+    let tail_start = message.floor_char_boundary(message.len() - MAX_STORED_MESSAGE_BYTES / 2);
+    format!("{} ... {}", &message[..head_end], &message[tail_start..])
 }
 
 #[cfg(test)]
