@@ -95,9 +95,13 @@ pub fn report_restart(error: Error) -> Error {
 
 /// Tells whether `branch` is a snapshot of a running job, which opens sessions only on its own host.
 pub fn is_snapshot(controller: &Controller, branch: &BranchRecord) -> bool {
+    if branch.owner.is_some() || !branchline_jobs::is_snapshot_name(&branch.name) {
+        return false;
+    }
     let operations = controller.operations.list_records(&branch.id.get_database());
-    let mut jobs = operations.iter().map(|record| get_job_id(&record.request_id));
-    branch.owner.is_none() && jobs.any(|job| branch.name.starts_with(&format_snapshot_prefix(&job)))
+    let mut jobs =
+        operations.iter().filter(|record| record.outcome.is_none()).map(|record| get_job_id(&record.request_id));
+    jobs.any(|job| branch.name.starts_with(&format_snapshot_prefix(&job)))
 }
 
 pub async fn delete_snapshot(

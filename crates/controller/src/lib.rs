@@ -55,6 +55,7 @@ mod passwords;
 mod placement;
 mod preconditions;
 mod production_history;
+mod purpose;
 mod reassigned_names;
 mod rebalancing;
 mod recent_faults;

@@ -11,6 +11,7 @@ use rand::seq::SliceRandom;
 
 use crate::controller::Controller;
 use crate::host_ranking::{HostState, sort_hosts};
+use crate::purpose::{Purpose, get_purpose};
 use crate::recent_faults::is_host_faulty;
 use crate::reservations::CacheDemand;
 use crate::resources::HostDemands;
@@ -35,7 +36,7 @@ impl Priority {
 
     /// For a move of the primary of `compute`.
     pub fn from_record(controller: &Controller, compute: &ComputeRecord) -> Self {
-        Self::for_move(compute.get_primary().is_test_branch && !controller.has_endpoint(compute.branch))
+        Self::for_move(get_purpose(controller, compute) != Purpose::Production)
     }
 
     pub fn fits_pool(self, node: &NodeRecord) -> bool {

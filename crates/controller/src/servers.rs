@@ -8,6 +8,7 @@ use branchline_types::Result;
 use crate::api::{Server, ServerRole};
 use crate::controller::Controller;
 use crate::names::DatabaseNames;
+use crate::purpose::{Purpose, get_purpose};
 
 /// Sorts by the database's name, and then by the branch's age.
 pub async fn list_servers(controller: &Controller, databases: &DatabaseNames) -> Result<Vec<Server>> {
@@ -17,9 +18,10 @@ pub async fn list_servers(controller: &Controller, databases: &DatabaseNames) ->
         metadata.list_known_records::<ComputeStatusRecord>(&())
     )?;
     databases.keys().try_for_each(|database| controller.computes.require_complete(database))?;
-    // `swap --all` could not name them.
+    // `swap --all` must not move them.
     computes.retain(|compute| {
-        controller.branches.get_record(&compute.branch).is_none_or(|branch| !branch.is_schema_copy())
+        controller.branches.get_record(&compute.branch).is_none()
+            || get_purpose(controller, compute) != Purpose::Temporary
     });
     let states: HashMap<_, _> = statuses.iter().map(|status| (status.id, &status.state)).collect();
     let mut servers = Vec::new();

@@ -17,10 +17,11 @@ use crate::controller::Controller;
 use crate::liveness::{FleetSize, MoveLimits, Symptom};
 use crate::observer::{observe_cluster, observe_server};
 use crate::placement::Priority;
+use crate::purpose::{Purpose, get_purpose};
 use crate::recent_faults::is_host_unusable;
 use crate::request::RequestId;
 use crate::reservations::CacheDemand;
-use crate::{computes, drain_swaps, endpoints, jobs, swap};
+use crate::{computes, drain_swaps, endpoints, swap};
 
 /// The command of an operation that failed during a route change has this long to repeat it.
 const ROUTE_CHANGE_TIMEOUT: Duration = Duration::from_secs(5);
@@ -119,15 +120,10 @@ impl ComputeReconciler {
             && spec.is_test_branch
             && CacheDemand::is_larger_for_production(&self.controller, branch);
 
-        let is_in_wrong_pool = |node: &NodeRecord| {
-            !Priority::from_record(&self.controller, &compute).fits_pool(node)
-                && self
-                    .controller
-                    .branches
-                    .get_record(&branch)
-                    .is_some_and(|record| !jobs::is_snapshot(&self.controller, &record))
+        let must_leave = |node: &NodeRecord| {
+            (node.is_draining || !Priority::from_record(&self.controller, &compute).fits_pool(node))
+                && get_purpose(&self.controller, &compute) != Purpose::Temporary
         };
-        let must_leave = |node: &NodeRecord| node.is_draining || is_in_wrong_pool(node);
 
         if is_idle && compute.get_replacement().is_none() && symptom.is_none() {
             self.idle_stops
