@@ -125,6 +125,18 @@ impl InternalResult {
     }
 }
 
+/// The start of an open batch, which has only prepared and described statements, and whose responses the client gets before it
+/// sends the rest. Another backend can repeat it without answering the client.
+#[derive(Clone, Copy)]
+pub struct DescribedPrefix {
+    /// Its end in the client's stream.
+    pub request_position: u64,
+    /// The end of its responses in the backend's stream.
+    pub response_position: u64,
+    /// Its part of [`crate::tracker::RequestTracker::named_descriptions`].
+    pub description_length: usize,
+}
+
 pub struct Backend {
     pub peer: Peer,
     pub target: Target,
@@ -140,6 +152,8 @@ pub struct Backend {
     pub partial_report: Vec<u8>,
     /// Where the responses to the oldest pending batch start in this backend's stream.
     pub ready_position: u64,
+    /// That of the oldest pending batch, until a response other than a portal's binding or description follows it.
+    pub described_prefix: Option<DescribedPrefix>,
     /// The prepared statements that refused requests have changed, which `state` does not show.
     pub changed_statements: BTreeSet<CString>,
     /// Its last error has [`ErrorMark::Terminated`], so the session must not continue elsewhere.
@@ -177,6 +191,7 @@ impl ChallengedBackend {
             state: SessionState { blocking_reason: Some(BlockingReason::UnreportedState), ..Default::default() },
             partial_report: Vec::new(),
             ready_position: 0,
+            described_prefix: None,
             changed_statements: BTreeSet::new(),
             was_terminated: false,
             lender: None,
@@ -272,6 +287,12 @@ impl Backend {
         Ok(())
     }
 
+    /// Returns where the responses start that another backend can give instead, if the client has none of them.
+    pub fn find_unanswered_position(&self) -> Option<u64> {
+        let positions = [Some(self.ready_position), self.described_prefix.map(|prefix| prefix.response_position)];
+        positions.into_iter().flatten().find(|position| self.peer.get_forwarded_position() <= *position)
+    }
+
     pub fn iterate_client_parameters(&self) -> impl Iterator<Item = (&Vec<u8>, &Vec<u8>)> {
         self.parameters.iter().filter(|(name, _)| *name != LOGIN_IDENTITY_PARAMETER)
     }
@@ -280,7 +301,7 @@ impl Backend {
     #[inline]
     pub fn apply_report(&mut self) -> SqlResult<bool> {
         let mut affects_swaps = false;
-        self.ready_position = self.peer.get_accepted_position();
+        (self.ready_position, self.described_prefix) = (self.peer.get_accepted_position(), None);
         if !self.partial_report.is_empty() {
             let changes: Vec<StateChange> = decode_message(&std::mem::take(&mut self.partial_report))
                 .map_err(SqlError::create_protocol_violation)?;

@@ -18,7 +18,7 @@ use tokio::time::Instant;
 pub use self::errors::{build_cancellation_error, build_refusal_error};
 use self::unnamed::UnnamedRestoration;
 use crate::activity::compute_signature;
-use crate::backend::Backend;
+use crate::backend::{Backend, DescribedPrefix};
 use crate::hold::Hold;
 use crate::peer::Peer;
 use crate::protocol::{Fields, SqlError, SqlResult, request, response, sqlstate};
@@ -42,8 +42,8 @@ pub enum RelayExit {
     Failed(SqlError),
     /// The next response refuses a request for its route version, or because the server has been replaced.
     StaleRoute,
-    /// The backend has exited without executing any pending request, because its server has been replaced.
-    ReplacedServer,
+    /// Like `StaleRoute`, but the backend has exited or is in mid-batch, so it cannot be used again.
+    Unexecuted,
     /// The client's socket can be lent to the backend.
     Lendable,
 }
@@ -390,10 +390,11 @@ impl Relay {
                     if let Some(exit) = self.classify_error(backend, message.tag, message.body) {
                         backend.was_terminated = ErrorMark::split_from(message.body).0 == Some(ErrorMark::Terminated);
                         // Responses to the refused batch that are still buffered must not reach the client.
-                        if matches!(exit, RelayExit::StaleRoute | RelayExit::ReplacedServer)
-                            || self.is_unanswered_by_exiting_replica(backend, &exit)
+                        if (matches!(exit, RelayExit::StaleRoute | RelayExit::Unexecuted)
+                            || self.is_last_error_of_replica(backend, &exit))
+                            && let Some(position) = backend.find_unanswered_position()
                         {
-                            backend.peer.rewind_to(backend.ready_position);
+                            backend.peer.rewind_to(position);
                         } else if matches!(exit, RelayExit::ReplacedError(_)) {
                             self.tracker.record_response(message);
                             backend.peer.remove_message(size);
@@ -404,10 +405,19 @@ impl Relay {
                 }
                 _ => {}
             }
+            let tag = message.tag;
             self.tracker.record_response(message);
             backend.peer.accept_message(size);
             if is_batch_end {
                 self.complete_batch(backend, handle, mode)?;
+            } else if self.tracker.needs_sync() && !self.tracker.is_between_batches() {
+                backend.described_prefix = Some(DescribedPrefix {
+                    request_position: self.client.get_accepted_position(),
+                    response_position: backend.peer.get_accepted_position(),
+                    description_length: self.tracker.named_descriptions.len(),
+                });
+            } else if !matches!(tag, response::BIND_COMPLETE | response::ROW_DESCRIPTION | response::NO_DATA) {
+                backend.described_prefix = None;
             }
         }
         Ok(())

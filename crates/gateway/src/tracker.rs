@@ -236,6 +236,12 @@ impl RequestTracker {
         self.is_between_batches() && !self.is_in_transaction && !self.has_executed
     }
 
+    /// Makes `discard_pending` keep the effects of a [`crate::backend::DescribedPrefix`].
+    pub fn keep_described_prefix(&mut self, description_length: usize) {
+        self.named_descriptions.truncate(description_length);
+        self.has_replaced_unnamed = false;
+    }
+
     /// Forgets the pending requests, which the caller will send again, and returns the number of their batches.
     pub fn discard_pending(&mut self) -> usize {
         if self.has_replaced_unnamed {

@@ -40,16 +40,13 @@ impl Relay {
             && !backend.parameters.contains_key(EXTERNAL_EFFECT_PARAMETER)
             && self.exit.is_none()
             && !self.is_sending_unnamed_restoration()
-            && backend.peer.get_forwarded_position() == backend.ready_position
+            && backend.find_unanswered_position() == Some(backend.peer.get_forwarded_position())
             && self.client.get_retained_bytes(self.tracker.get_answered_position()).is_some()
     }
 
     /// A backend's last error also flushes its partial answer, which would keep another server from answering.
-    pub(super) fn is_unanswered_by_exiting_replica(&self, backend: &Backend, exit: &RelayExit) -> bool {
-        matches!(exit, RelayExit::BackendClosed(_))
-            && backend.target.is_replica
-            && self.tracker.has_pending_requests()
-            && backend.peer.get_forwarded_position() <= backend.ready_position
+    pub(super) fn is_last_error_of_replica(&self, backend: &Backend, exit: &RelayExit) -> bool {
+        matches!(exit, RelayExit::BackendClosed(_)) && backend.target.is_replica && self.tracker.has_pending_requests()
     }
 
     /// Returns `None` for an error or a notice that is only forwarded.
@@ -70,7 +67,7 @@ impl Relay {
         let error = SqlError(body.to_vec());
         Some(match mark {
             Some(ErrorMark::RefusedUnexecuted) if is_fatal_error(body) && self.can_repeat_requests(backend) => {
-                RelayExit::ReplacedServer
+                RelayExit::Unexecuted
             }
             _ if is_fatal_error(body) => RelayExit::BackendClosed(Some(error)),
             Some(ErrorMark::RefusedUnexecuted) => self.classify_refusal(backend, error),
@@ -96,9 +93,13 @@ impl Relay {
     fn classify_refusal(&self, backend: &Backend, error: SqlError) -> RelayExit {
         let is_unanswered = backend.peer.get_forwarded_position() <= backend.ready_position;
         if !self.tracker.is_in_transaction() {
-            return match is_unanswered && (backend.target.is_replica || self.tracker.can_resend_pending()) {
-                true => RelayExit::StaleRoute,
-                false => RelayExit::BackendClosed(Some(build_refusal_error(error))),
+            return match backend.find_unanswered_position() {
+                None => RelayExit::BackendClosed(Some(build_refusal_error(error))),
+                Some(_) if backend.target.is_replica || (is_unanswered && self.tracker.can_resend_pending()) => {
+                    RelayExit::StaleRoute
+                }
+                // The server refuses the later batches too.
+                Some(_) => RelayExit::Unexecuted,
             };
         }
         // With a stale route, `COMMIT AND CHAIN` has opened the transaction, which cannot restart on another branch.

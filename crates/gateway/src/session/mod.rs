@@ -6,6 +6,7 @@ mod idle_moves;
 mod interrupting;
 mod lending;
 mod moving;
+mod repeating;
 mod replicas;
 mod spare;
 mod termination;
@@ -24,10 +25,9 @@ use self::spare::{SpareBackend, Succession};
 use crate::Gateway;
 use crate::backend::{Backend, InternalRequests, InternalResult, Login};
 use crate::control::SwapState;
-use crate::directory::{Route, Target};
+use crate::directory::Target;
 use crate::drain::build_eviction_error;
-use crate::peer::split_message;
-use crate::protocol::{Messages, SqlError, SqlResult, request, sqlstate};
+use crate::protocol::{Messages, SqlError, SqlResult, sqlstate};
 use crate::registry::SessionHandle;
 use crate::relay::{EndedBatch, Relay, RelayExit, RelayMode, build_refusal_error};
 
@@ -306,14 +306,7 @@ impl<'a> Session<'a> {
                 RelayExit::Failed(error) => return Err(error),
                 RelayExit::ClientClosed => return Ok(None),
                 RelayExit::BackendClosed(None) if self.relay.is_terminated => return Ok(None),
-                RelayExit::ReplacedServer if self.relay.can_repeat_requests(&backend) => {
-                    self.rewind_unanswered_requests();
-                    return Ok(Some(Departure::from_lost_backend(backend, None)));
-                }
-                RelayExit::ReplacedServer => {
-                    self.relay.tracker.discard_pending();
-                    return Err(build_refusal_error("its server has been replaced"));
-                }
+                RelayExit::Unexecuted => return self.leave_refusing_backend(backend).await.map(Some),
                 RelayExit::StaleRoute if backend.target.is_replica => {
                     return self.leave_refusing_replica(backend).map(Some);
                 }
@@ -342,7 +335,9 @@ impl<'a> Session<'a> {
     fn leave_closed_backend(&mut self, backend: Backend, error: Option<SqlError>) -> SqlResult<Departure> {
         self.handle.progress.lock().is_terminated |= backend.was_terminated;
         if self.relay.tracker.needs_sync() {
-            self.unreported_requests = self.list_unreported_requests()?;
+            if !self.relay.tracker.is_between_batches() {
+                self.unreported_requests = self.list_unreported_requests()?;
+            }
             self.unreported_descriptions = std::mem::take(&mut self.relay.tracker.named_descriptions);
             self.record_boundary();
         }
@@ -354,7 +349,7 @@ impl<'a> Session<'a> {
                 self.relay.tracker.discard_pending();
                 return Err(if backend.was_terminated { error } else { self.report_refusal(&error) });
             }
-            self.rewind_unanswered_requests();
+            self.rewind_unanswered_requests(&backend)?;
         }
         if !self.relay.tracker.has_pending_requests()
             && let Some(departure) = self.unconfirmed_departure.take()
@@ -380,40 +375,6 @@ impl<'a> Session<'a> {
         }))
     }
 
-    /// A backend reports its statements only at the end of a batch.
-    fn list_unreported_requests(&self) -> SqlResult<Messages> {
-        let Relay { client, tracker, .. } = &*self.relay;
-        let mut unreported = Messages::default();
-        if tracker.is_between_batches() {
-            return Ok(unreported);
-        }
-        let build_error = || self.build_move_error("its server was lost before it reported a prepared statement");
-        let mut requests = client.get_retained_bytes(tracker.get_answered_position()).ok_or_else(build_error)?;
-        while let Some(message) = split_message(requests)? {
-            let bytes = requests.split_off(..message.size).ok_or_else(build_error)?;
-            if matches!(
-                (message.tag, message.body),
-                (request::PARSE, [1..=255, ..]) | (request::CLOSE | request::DESCRIBE, [b'S', 1..=255, ..])
-            ) {
-                unreported.0.extend(bytes);
-            }
-        }
-        Ok(unreported)
-    }
-
-    /// Makes the pending requests unsent again, also those of an open batch. The buffer must have them, the client must have no
-    /// part of their responses, and their backend must not be used again.
-    fn rewind_unanswered_requests(&mut self) {
-        let Relay { client, tracker, .. } = &mut *self.relay;
-        let (position, is_in_transaction) = (tracker.get_answered_position(), tracker.is_in_transaction());
-        client.rewind_to(position);
-        self.gateway.metrics.resent_batches.inc_by(tracker.discard_pending() as u64);
-        match is_in_transaction {
-            true => tracker.record_internal_batch(position, true),
-            false => self.record_boundary(),
-        }
-    }
-
     /// Makes the pending requests unsent again, if the buffer still has them. Returns the number of their batches.
     fn rewind_requests(&mut self) -> Option<usize> {
         let Relay { client, tracker, .. } = &mut *self.relay;
@@ -430,9 +391,7 @@ impl<'a> Session<'a> {
     async fn take_back_requests(&mut self, backend: &mut Backend) -> SqlResult<()> {
         let is_in_transaction = self.relay.tracker.is_in_transaction();
         let build_error = || build_refusal_error("its server has been replaced or its endpoint has moved");
-        let (Route::Endpoint(key), Some(endpoint), Some(batch_count)) =
-            (&*self.handle.route, backend.target.endpoint.clone(), self.rewind_requests())
-        else {
+        let Some(batch_count) = self.rewind_requests().filter(|_| backend.target.endpoint.is_some()) else {
             self.relay.tracker.discard_pending();
             return Err(build_error());
         };
@@ -454,13 +413,7 @@ impl<'a> Session<'a> {
             .changed_statements
             .extend(names.filter(|name| changed.get(*name) != backend.state.statements.get(*name)).cloned());
         self.gateway.metrics.resent_batches.inc_by(sent.batch_count as u64);
-        let directory = &self.gateway.directory;
-        tokio::select! {
-            waited = directory.wait_for_route_version(key, endpoint.version + 1, self.gateway.get_server_timeout()) => {
-                waited.map_err(|error| self.build_move_error(error))
-            }
-            () = directory.wait_for_other_target(&self.handle.route, Some(&backend.target)) => Ok(()),
-        }
+        self.wait_for_route_change(&backend.target).await
     }
 }
 

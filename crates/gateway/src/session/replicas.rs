@@ -97,7 +97,7 @@ impl Session<'_> {
                 Some(LostRequest { position: self.relay.tracker.get_answered_position(), first_server });
             self.gateway.directory.record_replica_failure(&self.handle.route, &backend.target);
             self.handle.route.avoid_primary();
-            self.rewind_unanswered_requests();
+            self.rewind_unanswered_requests(&backend)?;
             return Ok(Departure::from_lost_backend(backend, error));
         }
         let is_unknown = |error: &SqlError| error.has_code(sqlstate::TRANSACTION_RESOLUTION_UNKNOWN);
@@ -116,7 +116,7 @@ impl Session<'_> {
             self.relay.tracker.discard_pending();
             return Err(build_refusal_error("its replica lags or its endpoint has moved"));
         }
-        self.rewind_unanswered_requests();
+        self.rewind_unanswered_requests(&backend)?;
         Ok(Departure::from_lost_backend(backend, None))
     }
 }
