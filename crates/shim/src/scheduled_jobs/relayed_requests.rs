@@ -27,6 +27,7 @@ pub fn watch_client(epoll: c_int, timeout_millis: c_int) -> c_int {
         || !crate::outbound::has_created_socket()
         || find_server().and(find_client_socket()).is_none()
         || is_extension_process()
+        || rustix::thread::gettid() != getpid()
     {
         return timeout_millis;
     }
