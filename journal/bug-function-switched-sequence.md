@@ -7,11 +7,14 @@ only that one, and the column's earlier sequence issued committed IDs again. If 
 
 **Cause.** Sequences were related only by names, OIDs and defaults.
 
-**Fix.** The agent also reports which functions name each sequence in `nextval`, and which columns those can fill. The move is refused if one function or column
+**Fix.** The agent also reports which functions name each sequence in `nextval`, and which tables call those. The move is refused if one function or table
 has gained a used sequence and lost another that is behind it. We rejected a refusal for every lost default beside a sequence without one: a `DROP TABLE` in an ORM's database would meet it.
+
+The first version hashed each column of a trigger's table, and read all hashes again for each sequence. An independent test with one trigger function on 4,000 tables
+made the move take 60 s instead of 11 s, or fail. The agent now merges one hash for each table.
 
 A sequence whose name a function computes, or that the application chooses, has no trace in the catalogs. It continues correctly itself, and is only listed.
 
 **Cost.** A new refusal, which `setval` ends, and a scan of the users' functions in each read of the sequences.
 
-**Test.** `move_repeats_no_id_after_function_switches_to_older_sequence`.
+**Tests.** `move_repeats_no_id_after_function_switches_to_older_sequence`, and the optional `move_completes_with_row_version_trigger_on_many_tables`.

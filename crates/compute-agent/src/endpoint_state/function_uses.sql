@@ -1,4 +1,4 @@
--- Returns one object with the `function_hashes` of each sequence, by its OID. `OFFSET 0` keeps each step an index look-up.
+-- Returns pairs of a sequence's OID and one of its `function_hashes`. `OFFSET 0` keeps each step an index look-up.
 WITH calls AS (
     SELECT DISTINCT pg_proc.oid AS function_oid, pronamespace, ARRAY(
         SELECT CASE WHEN left(part, 1) = '"' THEN btrim(part, '"') ELSE lower(part) END FROM unnest(parts) AS part) AS names
@@ -17,17 +17,13 @@ WITH calls AS (
 ), uses AS (
     SELECT sequence_oid, function_oid::regprocedure::text AS name FROM functions
     UNION
-    -- A trigger of the type BEFORE INSERT FOR EACH ROW can fill any column of its table.
-    SELECT sequence_oid, format('%s.%I', attrelid::regclass, attname)
+    -- The type 7 is BEFORE INSERT FOR EACH ROW.
+    SELECT sequence_oid, adrelid::regclass::text
     FROM functions,
         LATERAL (SELECT classid, objid FROM pg_depend WHERE refclassid = 'pg_proc'::regclass AND refobjid = function_oid OFFSET 0),
         LATERAL (
-            SELECT adrelid, adnum FROM pg_attrdef WHERE classid = 'pg_attrdef'::regclass AND oid = objid
+            SELECT adrelid FROM pg_attrdef WHERE classid = 'pg_attrdef'::regclass AND oid = objid
             UNION ALL
-            SELECT tgrelid, NULL FROM pg_trigger WHERE classid = 'pg_trigger'::regclass AND oid = objid AND tgtype & 7 = 7 OFFSET 0),
-        LATERAL (
-            SELECT attrelid, attname FROM pg_attribute
-            WHERE attrelid = adrelid AND attnum > 0 AND NOT attisdropped AND attnum = coalesce(adnum, attnum) OFFSET 0)
+            SELECT tgrelid FROM pg_trigger WHERE classid = 'pg_trigger'::regclass AND oid = objid AND tgtype & 7 = 7 OFFSET 0)
 )
-SELECT jsonb_object_agg(sequence_oid, hashes) AS hashes
-FROM (SELECT sequence_oid, jsonb_agg(hashtextextended(name COLLATE "C", 0)) AS hashes FROM uses GROUP BY sequence_oid)
+SELECT to_json(ARRAY(SELECT json_build_array(sequence_oid::int8, hashtextextended(name COLLATE "C", 0)) FROM uses))

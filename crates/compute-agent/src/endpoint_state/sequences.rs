@@ -42,12 +42,12 @@ const ADVANCE_STATEMENT: &str = "
         WHEN is_ascending THEN (actual.last_value, actual.is_called) < (advance.last_value, advance.is_called)
         ELSE (advance.last_value, actual.is_called) < (actual.last_value, advance.is_called) END";
 
-/// Hashes the columns that use the sequence `seqrelid` in their defaults, or own it by a dependency that meets
+/// Hashes the `name` of the columns that use the sequence `seqrelid` in their defaults, or own it by a dependency that meets
 /// `ownership_condition`. `OFFSET 0` keeps each step an index look-up, because a join could take quadratic time with
 /// outdated statistics.
-fn build_column_hashes_query(ownership_condition: &str) -> String {
+fn build_column_hashes_query((name, ownership_condition): (&str, &str)) -> String {
     format!(
-        "SELECT hashtextextended(format('%s.%I', attrelid::regclass, attname), 0)
+        "SELECT hashtextextended({name}, 0)
         FROM (
             SELECT refobjid, refobjsubid FROM pg_depend
             WHERE classid = 'pg_class'::regclass AND objid = seqrelid AND (refclassid = classid AND {ownership_condition}) IS TRUE
@@ -61,14 +61,16 @@ fn build_column_hashes_query(ownership_condition: &str) -> String {
 fn build_sequences_query(mode: SequenceReadMode) -> String {
     let persistences = if mode == SequenceReadMode::UnloggedOnly { "'u'" } else { "'u', 'p'" };
     let lock_condition = if mode == SequenceReadMode::SkipLocked { LOCK_CONDITION } else { "false" };
-    let [columns_query, default_columns_query] = ["true", "deptype = 'i'"].map(build_column_hashes_query);
+    let (column, table) = ("format('%s.%I', attrelid::regclass, attname)", "attrelid::regclass::text");
+    let [columns_query, default_columns_query, default_tables_query] =
+        [(column, "true"), (column, "deptype = 'i'"), (table, "deptype = 'i'")].map(build_column_hashes_query);
     format!(
-        "WITH function_uses AS MATERIALIZED ({FUNCTION_USES_QUERY}), definitions AS MATERIALIZED (
+        "WITH definitions AS MATERIALIZED (
             SELECT oid::int8, oid::regclass::text AS name, hashtextextended(oid::regclass::text, 0) AS name_hash,
                 ARRAY({columns_query}) AS column_hashes, ARRAY({default_columns_query}) AS default_column_hashes, seqstart AS start_value,
                 seqincrement AS increment, seqmin AS min_value, seqmax AS max_value, seqcycle AS is_cyclic,
                 relpersistence = 'u' AS is_unlogged,
-                (SELECT coalesce(hashes -> seqrelid::text, '[]') FROM function_uses) AS function_hashes, {lock_condition} AS is_locked
+                ARRAY({default_tables_query}) AS default_table_hashes, {lock_condition} AS is_locked
             FROM pg_sequence JOIN pg_class ON oid = seqrelid WHERE relpersistence IN ({persistences}))
         SELECT to_json(ARRAY(SELECT to_json(sequences) FROM (
             SELECT definitions.*, coalesce(last_value, 0) AS last_value, is_called IS TRUE AS is_called
@@ -82,10 +84,25 @@ async fn query_sequences(session: &Client, query: &str) -> Result<Vec<Sequence>>
     loop {
         let sequences: Vec<Sequence> = query_json(session, query).await?;
         if start_time.elapsed() > LOCK_TIMEOUT || !sequences.iter().any(|sequence| sequence.is_locked) {
-            return Ok(sequences);
+            return add_function_hashes(session, sequences).await;
         }
         tokio::time::sleep(LOCK_POLL_INTERVAL).await;
     }
+}
+
+/// A join in SQL could take quadratic time with outdated statistics.
+async fn add_function_hashes(session: &Client, mut sequences: Vec<Sequence>) -> Result<Vec<Sequence>> {
+    if sequences.is_empty() {
+        return Ok(sequences);
+    }
+    let mut hashes = BTreeMap::<u32, Vec<i64>>::new();
+    for (oid, hash) in query_json::<Vec<(u32, i64)>>(session, FUNCTION_USES_QUERY).await? {
+        hashes.entry(oid).or_default().push(hash);
+    }
+    for sequence in &mut sequences {
+        sequence.function_hashes = hashes.remove(&sequence.oid).unwrap_or_default();
+    }
+    Ok(sequences)
 }
 
 /// Returns the transaction of each database that stays locked for `LOCK_TIMEOUT`.

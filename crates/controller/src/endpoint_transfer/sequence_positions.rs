@@ -342,11 +342,14 @@ impl<'a> SourcePositions<'a> {
             && self.positions.get(&key).is_none_or(|mark| get_progress(other, *mark) < get_progress(other, position))
     }
 
-    /// Refuses a used sequence of the source's `head` that a function or a column has gained through a function's text, if
+    /// Refuses a used sequence of the source's `head` that a function or a table has gained through a function's text, if
     /// the same one has lost a sequence that is behind it on the target.
     pub fn check_function_replacements(&self, head: &[DatabaseSequences]) -> Result<()> {
+        if iterate_source_sequences(head).all(|(_, sequence)| sequence.function_hashes.is_empty()) {
+            return Ok(());
+        }
         let iterate_users = |sequence: &Sequence| {
-            Vec::from_iter(sequence.default_column_hashes.iter().chain(&sequence.function_hashes).copied()).into_iter()
+            Vec::from_iter(sequence.default_table_hashes.iter().chain(&sequence.function_hashes).copied()).into_iter()
         };
         let kept_uses: HashSet<_> = (self.iterate_matches(head))
             .flat_map(|(key, _, sequence)| iterate_users(sequence).map(move |hash| (key, hash)))

@@ -151,7 +151,10 @@ pub struct Sequence {
     pub column_hashes: Vec<i64>,
     /// Those of `column_hashes` whose default or identity uses the sequence.
     pub default_column_hashes: Vec<i64>,
-    /// The hashes of the functions that call `nextval` with its name, and of the columns that those can fill.
+    /// The hashes of the tables of `default_column_hashes`.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub default_table_hashes: Vec<i64>,
+    /// The hashes of the functions that call `nextval` with its name, and of the tables whose defaults or triggers call those.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub function_hashes: Vec<i64>,
     pub last_value: i64,
