@@ -41,3 +41,44 @@ def check_expression_whose_function_reads_rewritten_table_is_refused(context):
         actual,
         (REFUSED_EXIT_CODE, True) if context.should_inject_fault else (0, False),
     )
+
+
+@define_case(timeout_seconds=120)
+def check_function_with_exception_handler_keeps_no_raw_value(context):
+    """Trigger: the table that the function reads once had a further column, so it is rewritten. Control: it never had one."""
+    alteration = "ALTER TABLE aliases ADD note text; ALTER TABLE aliases DROP note"
+    cluster, _ = start_shop(
+        context,
+        f"""CREATE TABLE aliases (id int PRIMARY KEY, alias text);
+        INSERT INTO aliases SELECT id, 'alias' FROM generate_series(1, 200000) id;
+        CREATE TABLE customers AS SELECT id * 2000 AS id, 'raw' AS name FROM generate_series(1, 100) id;
+        CREATE FUNCTION find_alias(int) RETURNS text LANGUAGE plpgsql AS $$ DECLARE result text; BEGIN
+            SELECT alias INTO STRICT result FROM public.aliases WHERE id = $1; RETURN result;
+            EXCEPTION WHEN no_data_found THEN RETURN NULL; END $$;
+        {alteration if context.should_inject_fault else ""}""",
+    )
+    result = create_template(cluster, name=format_expression("coalesce(find_alias(id), name)"))
+    if result.exit_code == REFUSED_EXIT_CODE and context.should_inject_fault:
+        return str(result)
+    names = run_query(create_masked_branch(cluster, result), "SELECT name, count(*) FROM customers GROUP BY name")
+    assert_equal("names", names, [("alias", 100)])
+    return None
+
+
+@define_case(timeout_seconds=120)
+def check_expression_reads_every_row_of_materialized_view(context):
+    """Trigger: the lookup is a materialized view of a kept table. Control: a plain view."""
+    kind = "MATERIALIZED VIEW" if context.should_inject_fault else "VIEW"
+    cluster, _ = start_shop(
+        context,
+        f"""CREATE TABLE words AS SELECT id, 'alias' AS alias FROM generate_series(1, 100) id;
+        CREATE {kind} aliases AS TABLE words;
+        CREATE TABLE customers AS SELECT id, 'raw' AS name FROM generate_series(1, 100) id""",
+    )
+    lookup = "coalesce((SELECT alias FROM aliases WHERE aliases.id = customers.id), name)"
+    result = create_template(cluster, name=format_expression(lookup))
+    if result.exit_code == REFUSED_EXIT_CODE and context.should_inject_fault:
+        return str(result)
+    names = run_query(create_masked_branch(cluster, result), "SELECT name, count(*) FROM customers GROUP BY name")
+    assert_equal("names", names, [("alias", 100)])
+    return None

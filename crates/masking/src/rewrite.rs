@@ -33,15 +33,18 @@ async fn refuse_incomplete_reads(
     database: &str,
     includes_parents: bool,
 ) -> Result<()> {
-    // An expression's function can have changed `search_path`.
+    // An aborted subtransaction releases its locks, but keeps its counts of scans. A function can have changed `search_path`.
     let query = "SELECT relation::pg_catalog.text FROM pg_catalog.pg_lock_status() WHERE relation IS NOT NULL
-        AND pid OPERATOR(pg_catalog.=) pg_catalog.pg_backend_pid() AND mode OPERATOR(pg_catalog.<>) 'RowExclusiveLock'";
-    let locked_oids = session.query_json::<u32>(query).await?;
+        AND pid OPERATOR(pg_catalog.=) pg_catalog.pg_backend_pid() AND mode OPERATOR(pg_catalog.<>) 'RowExclusiveLock'
+        UNION SELECT coalesce(indrelid, oid)::pg_catalog.text FROM pg_catalog.pg_class
+        LEFT JOIN pg_catalog.pg_index ON indexrelid OPERATOR(pg_catalog.=) oid
+        WHERE pg_catalog.pg_stat_get_xact_numscans(oid) OPERATOR(pg_catalog.>) 0";
+    let read_oids = session.query_json::<u32>(query).await?;
     let mut members = tables.iter().filter(|plan| plan.database == database && plan.is_rewritten()).flat_map(|plan| {
         let parents = plan.table.members.iter().filter(move |member| includes_parents && !member.has_rows);
         parents.chain(plan.rewritten_members.iter().copied())
     });
-    match members.find(|member| locked_oids.contains(&member.oid)) {
+    match members.find(|member| read_oids.contains(&member.oid)) {
         Some(Member { name, .. }) => Err(Error::refused(format!(
             "an expression reads {name}, which is incomplete meanwhile, because it is unlogged or has a masked or a dropped column"
         ))),
@@ -148,7 +151,7 @@ async fn rewrite_table(
             session.apply_owner_settings(&plan.table.name).await?;
             let statement = format!("{insertion} {condition}");
             let statement = session.client.prepare_typed(&statement, &[Type::TEXT]).await.map_err(redact_error)?;
-            session.execute_statements("BEGIN").await?;
+            session.execute_statements("BEGIN; SET LOCAL track_counts = on").await?;
             let row_count = session.client.execute(&statement, &[&key.expose_value()]).await.map_err(redact_error)?;
             // Only a run shows what a function reads, and which children a query of their parent does.
             if plan.iterate_masked_columns().any(|(_, rule)| matches!(rule, Rule::Expression(_))) {
