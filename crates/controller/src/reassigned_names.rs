@@ -46,7 +46,11 @@ fn list_diverged_predecessors(
     {
         return Err(build_refusal(controller, database, branch, target, None));
     }
-    predecessors.retain(|other| other.find_log(lsn) != branch.find_log(lsn));
+    // One that has another name, and has stayed deleted since `branch` exists, never had this name: `branch` was renamed.
+    let has_had_name = |other: &BranchRecord| {
+        other.name == branch.name || other.deleted_at.is_none_or(|deleted_at| deleted_at > branch.created_at)
+    };
+    predecessors.retain(|other| has_had_name(other) && other.find_log(lsn) != branch.find_log(lsn));
     if predecessors.len() > MAX_COMPARED_COUNT {
         return Err(build_refusal(controller, database, branch, target, Some(&predecessors[0])));
     }
