@@ -7,7 +7,9 @@ use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use branchline_compute_shared::{ARCHIVE_REQUEST, SharedServer, WAL_SERVICE_PORT, encode_wal_service_reply};
+use branchline_compute_shared::{
+    ARCHIVE_REQUEST, HISTORY_REQUEST, SharedServer, WAL_SERVICE_PORT, encode_wal_service_reply,
+};
 use branchline_postgres_format::{TimelineHistory, WalIdentity};
 use branchline_types::{Lsn, Result};
 use parking_lot::Mutex;
@@ -141,12 +143,28 @@ impl Handler {
         } else if let Some(archived_name) = request.strip_prefix(ARCHIVE_REQUEST) {
             let archiver = ArchiverProcess::open_peer(&socket);
             Ok(self.archive_queue.prepare_next_file(archived_name, archiver).await.map(String::into_bytes))
+        } else if let Some(timeline) = request.strip_prefix(HISTORY_REQUEST).and_then(TimelineHistory::parse_file_name)
+        {
+            self.build_streamed_history(timeline)
         } else if let Some((timeline, lsn)) = self.origin.identity.segment_size.parse_file_name(&request) {
             self.restore_segment(request, timeline, lsn).await
         } else {
             TimelineHistory::parse_file_name(&request).map_or(Ok(None), |timeline| self.build_history_file(timeline))
         };
         socket.write_all(&encode_wal_service_reply(reply)).await
+    }
+
+    /// A replica whose fetch is interrupted takes the last skipped number that it has as its target, and leaves it only for
+    /// a timeline that names it. So the current timeline's history names every skipped number.
+    fn build_streamed_history(&self, timeline: u32) -> Result<Option<Vec<u8>>> {
+        // A promoted read replica writes on a later timeline than `self.timeline`.
+        if timeline >= self.timeline
+            && !self.directory.has_file(&format_history_path(timeline.saturating_add(1)))?
+            && let Some(contents) = self.directory.read_file_if_present(&format_history_path(timeline))?
+        {
+            return Ok(Some(TimelineHistory::parse_file(&contents)?.add_skipped_timelines(timeline).encode_file()));
+        }
+        self.build_history_file(timeline)
     }
 
     /// A WAL receiver fetches a file for every number up to the server's timeline. Returns `None` for a local file.

@@ -1,7 +1,7 @@
 //! The protocol in which a PostgreSQL process asks its agent for a file of `pg_wal`.
 //!
-//! Each request has its own connection. It is a file's name or begins with [`ARCHIVE_REQUEST`], and ends with the stream. The reply
-//! is a body and then one byte that tells its kind.
+//! Each request has its own connection. It is a file's name or begins with [`ARCHIVE_REQUEST`] or [`HISTORY_REQUEST`], and ends
+//! with the stream. The reply is a body and then one byte that tells its kind.
 
 use std::io::{ErrorKind, Read, Write};
 use std::net::Shutdown;
@@ -17,6 +17,8 @@ pub const WAL_SERVICE_PORT: u16 = 2;
 /// Asks for the name of the next file to archive. A checksum of the settings that name the destination follows it, then
 /// a space, and the name of the last file that was archived, if any.
 pub const ARCHIVE_REQUEST: &str = "archive ";
+/// Precedes the name of the file that a `TIMELINE_HISTORY` command sends, whose size can differ from the local file's.
+pub const HISTORY_REQUEST: &str = "history ";
 /// The archiver sets this environment variable to its data directory, so that the agent can find its command's processes.
 pub const ARCHIVER_VARIABLE: &str = "BRANCHLINE_ARCHIVER";
 

@@ -53,6 +53,13 @@ impl TimelineHistory {
         Self(entries.filter(|(earlier_timeline, _)| *earlier_timeline < timeline).collect())
     }
 
+    /// Adds each number that `self`, the history of `current_timeline`, has skipped, as a timeline without WAL.
+    pub fn add_skipped_timelines(&self, current_timeline: u32) -> Self {
+        let next_timelines = self.0.iter().skip(1).map(|(timeline, _)| *timeline).chain([current_timeline]);
+        let entries = self.0.iter().zip(next_timelines);
+        Self(entries.flat_map(|(&(first, lsn), next)| (first..next).map(move |timeline| (timeline, lsn))).collect())
+    }
+
     /// Returns the timeline that holds the byte at `lsn`, and its end. Returns `None` for the current timeline.
     pub fn find_entry(&self, lsn: Lsn) -> Option<(u32, Lsn)> {
         self.0.iter().copied().find(|(_, end_lsn)| lsn < *end_lsn)
@@ -87,6 +94,9 @@ mod tests {
         assert_eq!(parsed.derive_history(8, 3), history);
         assert_eq!(parsed.find_entry(Lsn(0x100)), Some((3, Lsn(0x200))));
         assert_eq!(parsed.find_entry(Lsn(0x200)), None);
+        let entries =
+            [1, 2].map(|timeline| (timeline, Lsn(0x100))).into_iter().chain([(3, Lsn(0x200)), (4, Lsn(0x200))]);
+        assert_eq!(parsed.add_skipped_timelines(5).0, Vec::from_iter(entries));
         assert!(TimelineHistory::parse_file(b"1\n").is_err());
     }
 }

@@ -28,9 +28,9 @@ async fn advance_last_timeline(
 ) -> Result<ArchivingRecord> {
     let mut archiving = stored.cloned().unwrap_or_else(|| ArchivingRecord::new(database, previous_timeline));
     // A restore of the latest backup must skip an archive's number, also if that backup was restored before.
-    if (has_archiver || archiving.may_have_archive())
-        && (archiving.last_timeline.is_multiple_of(ArchivingRecord::TIMELINES_PER_BACKUP)
-            || archiving.is_lost_timeline(archiving.last_timeline))
+    if (archiving.last_timeline.is_multiple_of(ArchivingRecord::TIMELINES_PER_BACKUP)
+        || archiving.is_lost_timeline(archiving.last_timeline))
+        && (has_archiver || !metadata.list_records::<ArchivingCursorRecord>(&database).await?.is_empty())
     {
         metadata.wait_for_backup().await?;
     }

@@ -100,13 +100,9 @@ impl ArchivingRecord {
         }
     }
 
-    pub fn may_have_archive(&self) -> bool {
-        self.last_history_timeline > 0
-    }
-
     /// The archive needs no history file of the timelines before its first server.
     pub fn begin_archive(&mut self) {
-        if !self.may_have_archive() {
+        if self.last_history_timeline == 0 {
             self.last_history_timeline = self.last_timeline;
         }
     }

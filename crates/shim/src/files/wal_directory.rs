@@ -9,7 +9,7 @@ use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::sync::Once;
 
-use branchline_compute_shared::{ARCHIVE_REQUEST, ARCHIVER_VARIABLE, Backend, call_wal_service};
+use branchline_compute_shared::{ARCHIVE_REQUEST, ARCHIVER_VARIABLE, Backend, HISTORY_REQUEST, call_wal_service};
 use branchline_postgres_format::TimelineHistory;
 use branchline_types::Result;
 use rustix::fs::{MemfdFlags, Mode, OFlags, memfd_create};
@@ -33,7 +33,8 @@ pub fn open_substitute(path: &str) -> CallResult<Option<OwnedFd>> {
     // Other readers, such as COMMIT PREPARED, read only this server's records, and must not wait for the log's archive.
     let is_consumer = read_global!(MyBackendType) == sys::B_WAL_SENDER || !read_global!(MyReplicationSlot).is_null();
     let Some(name) = path.strip_prefix("pg_wal/").filter(|_| is_consumer) else { return Ok(None) };
-    Ok(fetch_substitute(name)?.map(OwnedFd::from))
+    let prefix = if crate::replication_commands::is_sending_timeline_history() { HISTORY_REQUEST } else { "" };
+    Ok(fetch_substitute(&format!("{prefix}{name}"))?.map(OwnedFd::from))
 }
 
 fn fetch_substitute(name: &str) -> Result<Option<File>> {

@@ -1,0 +1,93 @@
+"""The timeline counter of a database without archive_mode."""
+
+import signal
+import time
+
+from psycopg.conninfo import make_conninfo
+
+from reproductions.harness import (
+    FIRST_PROXY_PORT,
+    Proxy,
+    assert_equal,
+    define_case,
+    run_query,
+    send_signal,
+)
+from reproductions.support.databases import CLUSTER_FLAGS
+from reproductions.support.disasters import lose_etcd, run_metadata_restore
+from reproductions.support.replication import assert_replica_follows, start_replica
+from reproductions.support.stock import StockServer
+
+BRANCH_COUNT = 5
+
+
+@define_case(timeout_seconds=150)
+def check_stock_replica_follows_swap_after_disconnection_between_history_files(context):
+    """Test branches have taken timelines, so a stock replica fetches one history file for each after a swap.
+
+    Trigger: its connection breaks at the first requests for timelines 2 and 4. Control: it does not break.
+    """
+    cluster = context.start_cluster(*CLUSTER_FLAGS)
+    uri = cluster.create_database("shop")
+    run_query(uri, "CREATE TABLE orders (id int)")
+    proxy = Proxy("tcp", FIRST_PROXY_PORT, cluster.nodes["gateway-1"]["data_port"])
+    context.callback(proxy.kill_process)
+    if context.should_inject_fault:
+        proxy.set_rules({"action": "reset_once", "pattern": "TIMELINE_HISTORY [24]"})
+    replica = start_replica(context, make_conninfo(uri, host="127.0.0.1", port=proxy.port, sslmode="disable"))
+    for index in range(BRANCH_COUNT):
+        cluster.require_command("branch", "create", f"shop/test-{index}", "--cache-size", "16MB")
+        run_query(cluster.get_uri(f"shop/test-{index}"), "SELECT 1")
+        cluster.require_command("branch", "delete", f"shop/test-{index}")
+    cluster.require_command("swap", "shop")
+    run_query(uri, "INSERT INTO orders VALUES (1)")
+    assert_replica_follows(replica, uri)
+
+
+@define_case(timeout_seconds=240)
+def check_swap_without_archive_mode_needs_no_object_store_after_metadata_restore(context):
+    """The database has never had archive_mode, and one test branch has started. The object store pauses before a swap.
+
+    Trigger: etcd was restored earlier. Control: it was not.
+    """
+    cluster = context.start_cluster(*CLUSTER_FLAGS)
+    uri = cluster.create_database("shop")
+    run_query(uri, "CREATE TABLE orders (id int)")
+    cluster.require_command("branch", "create", "shop/test", "--cache-size", "16MB")
+    run_query(cluster.get_uri("shop/test"), "SELECT 1")
+    time.sleep(3)
+    if context.should_inject_fault:
+        lose_etcd(cluster)
+        assert_equal("exit_code of metadata restore", run_metadata_restore(cluster).exit_code, 0)
+        cluster.require_command("cluster", "up")
+    for name in ("main", "test"):
+        run_query(cluster.get_uri(f"shop/{name}"), "INSERT INTO orders VALUES (1)")
+    time.sleep(5)
+    send_signal(cluster.list_processes("object-store-1"), signal.SIGSTOP)
+    result = cluster.run_command("swap", "shop", timeout_seconds=70)
+    assert_equal(f"exit_code of swap ({result})", result.exit_code, 0)
+    return str(result)
+
+
+@define_case(timeout_seconds=150)
+def check_stock_servers_start_after_skipped_timelines(context):
+    """A replica is down during a swap that skips three timelines. A later base backup fetches its WAL and history files.
+
+    Trigger: the replica has fetched the first two history files before it starts. Control: it has none.
+    """
+    cluster = context.start_cluster(*CLUSTER_FLAGS)
+    uri = cluster.create_database("shop")
+    run_query(uri, "CREATE TABLE orders (id int)")
+    replica = start_replica(context, uri)
+    replica.stop_server()
+    for index in range(3):
+        cluster.require_command("branch", "create", f"shop/test-{index}", "--cache-size", "16MB")
+        run_query(cluster.get_uri(f"shop/test-{index}"), "SELECT 1")
+    cluster.require_command("swap", "shop")
+    run_query(uri, "INSERT INTO orders VALUES (1)")
+    for timeline in (2, 3) if context.should_inject_fault else ():
+        [(name, contents)] = run_query(uri, f"TIMELINE_HISTORY {timeline}", replication="true", client_encoding="UTF8")
+        (replica.data_directory / "pg_wal" / name).write_text(contents)
+    assert_replica_follows(replica.start_server(), uri)
+    backup = StockServer(context).copy_base_backup(uri, "--wal-method=fetch").start_server()
+    assert_equal("rows of the base backup", run_query(backup.uri, "TABLE orders"), [(1,)])
