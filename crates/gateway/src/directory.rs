@@ -193,6 +193,10 @@ impl Directory {
         }
     }
 
+    pub fn find_branch(&self, route: &Route) -> Option<BranchId> {
+        Some(self.resolve_route(route).ok()??.0)
+    }
+
     /// Returns `None` while the route has no branch, or its branch has no running server.
     pub fn find_primary_target(&self, route: &Route) -> Result<Option<Target>> {
         let Some((branch, endpoint)) = self.resolve_route(route)? else { return Ok(None) };

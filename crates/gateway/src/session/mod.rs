@@ -64,6 +64,8 @@ struct Departure {
     parameters: BTreeMap<Vec<u8>, Vec<u8>>,
     /// The error with which the server ended the backend.
     termination: Option<SqlError>,
+    /// The branch has described the types of `state` since the route left it.
+    has_final_types: bool,
 }
 
 impl Departure {
@@ -74,6 +76,7 @@ impl Departure {
             parameters: backend.parameters.clone(),
             backend: Some(backend),
             termination: None,
+            has_final_types: false,
         }
     }
 
@@ -84,6 +87,7 @@ impl Departure {
             state: backend.state,
             parameters: backend.parameters,
             termination,
+            has_final_types: false,
         }
     }
 }

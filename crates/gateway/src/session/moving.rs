@@ -32,6 +32,9 @@ impl Session<'_> {
         let mut unreachable_target = None;
         let mut has_waited = false;
         loop {
+            if departure.are_final_types_due(self.gateway, route) {
+                self.describe_final_types(&mut departure).await?;
+            }
             departure.release_primary(route);
             let must_end = || !is_in_transaction && self.gateway.must_evict(self.handle);
             if must_end() {
@@ -46,7 +49,14 @@ impl Session<'_> {
                 }
                 let mut attempts = self.gateway.start_attempts(route);
                 loop {
-                    let target = attempts.wait_for_target().await.map_err(|error| self.build_move_error(error))?;
+                    let target = tokio::select! {
+                        biased;
+                        target = attempts.wait_for_target() => target.map_err(|error| self.build_move_error(error))?,
+                        () = self.handle.signal.wait_until(|| departure.are_final_types_due(self.gateway, route)) => {
+                            self.describe_final_types(&mut departure).await?;
+                            continue;
+                        }
+                    };
                     match self.try_target(&mut departure, route, &target).await? {
                         Ok(backend) => return Ok(Some(backend)),
                         Err(error) => attempts.record_failure(error),
@@ -68,8 +78,11 @@ impl Session<'_> {
                 continue;
             }
             departure.release_primary(route);
+            let (gateway, handle) = (self.gateway, self.handle);
+            let is_due =
+                || must_end() || departure.are_final_types_due(gateway, route) || !matches!(find_target(), Ok(None));
             tokio::select! {
-                () = self.handle.signal.wait_until(|| must_end() || !matches!(find_target(), Ok(None))) => {}
+                () = handle.signal.wait_until(is_due) => {}
                 received = self.relay.client.receive_bytes() => if received.is_err() { return Ok(None) },
             }
         }
@@ -276,6 +289,7 @@ impl Session<'_> {
                 state: std::mem::take(&mut departure.state),
                 parameters: std::mem::take(&mut departure.parameters),
                 termination: None,
+                has_final_types: false,
             });
         }
         Ok(backend)
