@@ -8,7 +8,9 @@
 nested parentheses in each element made lists of different lengths differ too.
 
 **Fix.** It compares tokens. Parameters are constants, and inside an outermost pair of parentheses each name or operator counts once.
+A model-run test of that fix showed the same omission for lists with `true`, `false` or `NULL`, so those and casts count as constants there too.
 
 **Cost.** Two statements that differ only in a repeated token of one parenthesized part count as equal.
 
-**Tests.** `reversal_of_run_includes_last_batch_with_parameter_list`, `only_constants_and_lengths_of_lists_are_ignored`.
+**Tests.** `reversal_of_run_includes_last_batch_with_parameter_list`, `reversal_of_run_includes_last_batch_with_booleans`,
+`reversal_of_run_includes_last_batch_without_null`, `only_constants_and_lengths_of_lists_are_ignored`.
