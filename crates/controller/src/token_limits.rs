@@ -20,6 +20,9 @@ use crate::tokens::{Caller, TokenRecord, derive_grant_id};
 const PASS_INTERVAL: Duration = Duration::from_secs(2);
 const MAX_MEASUREMENT_AGE: Duration = Duration::from_secs(600);
 const MAX_CONCURRENT_LISTINGS: usize = 16;
+/// WAL is stored in the archive and in layers. What precedes a fork counts as incompressible, because the token can lower the
+/// branch's mean with the WAL that it discards.
+const MIN_STORAGE_PER_WAL_BYTE: f64 = 2.0;
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct LimitedChange {
@@ -82,7 +85,8 @@ async fn sum_token_storage(controller: &Controller, change: Option<LimitedChange
                 && needed_lsn < archive.end.position.lsn
             {
                 let get_length = |end: Lsn| end.0.saturating_sub(start.0).max(1) as f64;
-                byte_count = (byte_count as f64 * get_length(needed_lsn) / get_length(archive.end.position.lsn)) as u64;
+                let mean_ratio = byte_count as f64 / get_length(archive.end.position.lsn);
+                byte_count = byte_count.min((get_length(needed_lsn) * mean_ratio.max(MIN_STORAGE_PER_WAL_BYTE)) as u64);
             }
             *totals.entry(owner.clone()).or_default() += byte_count;
         }

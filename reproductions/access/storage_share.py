@@ -1,0 +1,42 @@
+"""The storage limit of a token whose branch was rewound."""
+
+import time
+
+from reproductions.harness import assert_true, define_case, run_query, try_query
+from reproductions.support.access import create_token, create_token_branch
+from reproductions.support.databases import FAST_ARCHIVING, FAST_STORAGE_FLAGS
+from reproductions.support.shop import get_target_time
+
+LIMIT_BYTES = 20_000_000
+INSERT_RANDOM_ROWS = """INSERT INTO files SELECT (SELECT string_agg(sha256((random() + key + part)::text::bytea), '')
+    FROM generate_series(1, 50) part) FROM generate_series(1, 2500) key"""
+
+
+@define_case(timeout_seconds=280)
+def check_rewinds_do_not_hide_live_data_from_storage_limit(context):
+    """Each round keeps 4 MB of random rows. Trigger: its rewind discards 100 MB of zeros. Control: it discards 1 byte."""
+    cluster = context.start_cluster(*FAST_STORAGE_FLAGS, settings=FAST_ARCHIVING)
+    cluster.create_database("shop")
+    token_flags = create_token(cluster, "ci", "branches", "--max-storage", "20MB")
+    uri = create_token_branch(cluster, token_flags, "shop/test")
+    run_query(uri, "CREATE TABLE files (data bytea)")
+    byte_count = 10_000_000 if context.should_inject_fault else 1
+    for _ in range(10):
+        if try_query(uri, INSERT_RANDOM_ROWS) != "INSERT 0 2500":
+            break
+        target_time = get_target_time()
+        message = f"pg_logical_emit_message(true, 'p', repeat('0', {byte_count}))"
+        try_query(uri, f"SELECT {message} FROM generate_series(1, 10)")
+        cluster.require_command(
+            *token_flags, "branch", "create", "shop/test", "--replace", "--from", "test", "--at", target_time
+        )
+        cluster.require_command("gc", "shop")
+        time.sleep(2)
+    cluster.require_command("gc", "shop")
+    time.sleep(35)
+    live_bytes = run_query(uri, "SELECT sum(length(data)) FROM files")[0][0]
+    insertion = try_query(uri, "INSERT INTO files VALUES ('')")
+    usage = cluster.require_command("usage", "shop", "--by", "branch")
+    description = f"{live_bytes=} with a limit of 20 MB, and the next insertion gave {insertion}; {usage=}"
+    assert_true(live_bytes <= LIMIT_BYTES or insertion != "INSERT 0 1", description)
+    return description
