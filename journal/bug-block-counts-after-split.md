@@ -23,3 +23,5 @@ already split and rebuilt, and needs no new format. Rows that an earlier copy ha
 stores a range deletion in every shard. Neither was measured.
 
 **Tests.** The subject `storage/splits`.
+`split_and_rebuilt_shards_equal_one_undamaged_shard` came later, and compares seeded real WAL with one undamaged shard.
+Twelve seeds passed, with 70 to 138 rebuilds and 6,500 to 8,900 keys in each of the eleven that were counted. It was not run without this fix.

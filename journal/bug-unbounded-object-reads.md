@@ -19,4 +19,4 @@ each of a starting node's requests read the cluster's marker itself. They now sh
 
 **Cost.** The limit starts at 32 and doubles with each round trip. A store that suddenly becomes slow gets 8 reads at a time for up to a minute.
 
-**Tests.** The subject `healing/object_store_load`, and the tests of `read_window`.
+**Tests.** The subject `healing/object_store_load`, and the tests of `request_window`.

@@ -4,7 +4,7 @@
 //! A read that receives bytes is never repeated, so a saturated link gets no more load. The client library retries a
 //! request that times out.
 
-mod read_window;
+mod request_window;
 mod upload_window;
 
 use std::sync::Arc;
@@ -21,7 +21,7 @@ use tokio::sync::{Notify, Semaphore, SemaphorePermit};
 use tokio::time::{Instant, sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
 
-use self::read_window::{QueueKey, ReadWindow};
+use self::request_window::{QueueKey, RequestPermit, RequestWindow};
 use self::upload_window::UploadWindow;
 use crate::reading::{ReadContext, ReadPriority};
 use crate::transport::get_content_length;
@@ -32,9 +32,10 @@ const HEDGE_BYTES_PER_SECOND: f64 = 50e6;
 const MAX_ATTEMPTS: u32 = 4;
 /// Bounds the added load when the whole store is slow.
 const MAX_CONCURRENT_HEDGES: usize = 64;
-/// While reads wait for the window, a slow response is more likely queued in the store than lost.
-const BACKLOG_HEDGE_FACTOR: u32 = 4;
-/// A store refuses a read promptly, so the read keeps its permit for this long afterwards.
+/// A response that is within this multiple of the recent latency is more likely queued in the store than lost.
+const HEDGE_LATENCY_FACTOR: u32 = 3;
+const MAX_HEDGE_DELAY: Duration = Duration::from_secs(2);
+/// A store refuses a request promptly, so the request keeps its permit for this long afterwards.
 const THROTTLING_PAUSE: Duration = Duration::from_millis(100);
 const BASE_TIMEOUT: Duration = Duration::from_secs(10);
 /// Concurrent uploads share the link.
@@ -50,7 +51,9 @@ pub(crate) struct HedgingService {
     /// The configured delay of every request, which is not a sign of a fault.
     added_latency: Duration,
     hedge_permits: Semaphore,
-    reads: ReadWindow,
+    reads: RequestWindow,
+    /// For the uploads that `uploads` does not limit.
+    small_uploads: RequestWindow,
     uploads: UploadWindow,
     hedges: Counter,
     failures: Counter,
@@ -81,11 +84,41 @@ fn indicates_congestion(result: &Result<HttpResponse, HttpError>) -> bool {
     }
 }
 
+/// `latency` is `None` if there was no response.
+fn report_outcome<'a>(
+    permit: RequestPermit<'a>,
+    result: &Result<HttpResponse, HttpError>,
+    latency: Option<Duration>,
+) -> impl Future<Output = ()> + use<'a> {
+    let is_congested = indicates_congestion(result);
+    async move {
+        if is_congested {
+            permit.report_congestion();
+            sleep(THROTTLING_PAUSE).await;
+        } else if let Some(latency) = latency {
+            permit.report_latency(latency);
+        }
+    }
+}
+
 impl HedgingService {
     pub fn new(client: HttpClient, added_latency: Duration, hedges: Counter, failures: Counter) -> Self {
         let hedge_permits = Semaphore::new(MAX_CONCURRENT_HEDGES);
-        let (reads, uploads) = Default::default();
-        Self { client, added_latency, hedge_permits, reads, uploads, hedges, failures }
+        let (reads, small_uploads, uploads) = Default::default();
+        Self { client, added_latency, hedge_permits, reads, small_uploads, uploads, hedges, failures }
+    }
+
+    async fn send_request(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
+        match *request.method() {
+            Method::GET | Method::HEAD => self.send_read(request).await,
+            Method::POST if request.uri().query().is_some_and(|query| query.starts_with("delete")) => {
+                let duration = self.compute_timeout(&request, MIN_DELETION_BYTES_PER_SECOND);
+                self.send_with_timeout(request, duration).await
+            }
+            // The time of completing a multipart upload does not follow from the request's size.
+            Method::POST => self.client.execute(request).await,
+            _ => self.send_write(request).await,
+        }
     }
 
     fn record_timeout(&self, duration: Duration) -> HttpError {
@@ -130,11 +163,31 @@ impl HedgingService {
     async fn send_write(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
         let duration = self.compute_timeout(&request, MIN_UPLOAD_BYTES_PER_SECOND);
         let permit = self.uploads.acquire_permit(request.uri().path(), request.body().content_length() as u64).await;
+        let Some(permit) = permit else { return self.send_small_write(request, duration).await };
         let result = self.send_with_timeout(request, duration).await;
-        if let Some(permit) = permit {
-            permit.report_outcome(indicates_congestion(&result), duration);
-        }
+        permit.report_outcome(indicates_congestion(&result), duration);
         result
+    }
+
+    /// An object that belongs to no database, such as a probe, never waits for the window.
+    async fn send_small_write(&self, request: HttpRequest, duration: Duration) -> Result<HttpResponse, HttpError> {
+        let key = match parse_database(request.uri().path()) {
+            "" => return self.send_with_timeout(request, duration).await,
+            database => QueueKey::Database(database.to_owned()),
+        };
+        let (permit, start_time) = (self.wait_for_permit(&self.small_uploads, key).await?, Instant::now());
+        let result = self.send_with_timeout(request, duration).await;
+        report_outcome(permit, &result, result.is_ok().then(|| start_time.elapsed())).await;
+        result
+    }
+
+    async fn wait_for_permit<'a>(
+        &self,
+        window: &'a RequestWindow,
+        key: QueueKey,
+    ) -> Result<RequestPermit<'a>, HttpError> {
+        let permit = timeout(crate::REQUEST_TIMEOUT, window.acquire_permit(key)).await;
+        permit.map_err(|_| self.record_timeout(crate::REQUEST_TIMEOUT))
     }
 
     /// Probes, markers and listings have no database in their path, and never wait for the window.
@@ -146,15 +199,9 @@ impl HedgingService {
             (database, ReadPriority::Foreground) => QueueKey::Database(database.to_owned()),
             (_, ReadPriority::Background) => QueueKey::Background,
         };
-        let permit = timeout(crate::REQUEST_TIMEOUT, self.reads.acquire_permit(key)).await;
-        let (permit, start_time) = (permit.map_err(|_| self.record_timeout(crate::REQUEST_TIMEOUT))?, Instant::now());
+        let (permit, start_time) = (self.wait_for_permit(&self.reads, key).await?, Instant::now());
         let ReadOutcome { result, response_time } = self.send_hedged_read(request).await;
-        if indicates_congestion(&result) {
-            permit.report_congestion();
-            sleep(THROTTLING_PAUSE).await;
-        } else if let Some(response_time) = response_time {
-            permit.report_latency(response_time - start_time);
-        }
+        report_outcome(permit, &result, response_time.map(|time| time - start_time)).await;
         let has_server_error = match &result {
             Ok(response) => response.status().is_server_error(),
             Err(error) => response_time.is_some() && error.kind() != HttpErrorKind::Timeout,
@@ -177,11 +224,9 @@ impl HedgingService {
         loop {
             let attempt_count = attempts.len() as u32;
             let wait_for_hedge = async {
-                let delay = HEDGE_DELAY * (1 << (attempt_count - 1));
-                sleep(self.added_latency + transfer_time + delay).await;
-                if self.reads.has_waiters() {
-                    sleep(delay * (BACKLOG_HEDGE_FACTOR - 1)).await;
-                }
+                let latency = self.reads.get_recent_latency().saturating_sub(self.added_latency);
+                let delay = (latency * HEDGE_LATENCY_FACTOR).clamp(HEDGE_DELAY, MAX_HEDGE_DELAY);
+                sleep(self.added_latency + transfer_time + delay * (1 << (attempt_count - 1))).await;
                 self.hedge_permits.acquire().await.expect("the semaphore is never closed")
             };
             tokio::select! {
@@ -206,22 +251,10 @@ pub(crate) struct SharedHedgingService(pub Arc<HedgingService>);
 #[async_trait]
 impl HttpService for SharedHedgingService {
     async fn call(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
-        let Self(service) = self;
-        match *request.method() {
-            // In a task of its own, a read returns its permit also while its caller does not poll it.
-            Method::GET | Method::HEAD => {
-                let service = service.clone();
-                let task = AbortOnDropHandle::new(tokio::spawn(async move { service.send_read(request).await }));
-                task.await.unwrap_or_else(|error| Err(HttpError::new(HttpErrorKind::Unknown, error)))
-            }
-            Method::POST if request.uri().query().is_some_and(|query| query.starts_with("delete")) => {
-                let duration = service.compute_timeout(&request, MIN_DELETION_BYTES_PER_SECOND);
-                service.send_with_timeout(request, duration).await
-            }
-            // The time of completing a multipart upload does not follow from the request's size.
-            Method::POST => service.client.execute(request).await,
-            _ => service.send_write(request).await,
-        }
+        // In a task of its own, a request returns its permit also while its caller does not poll it.
+        let service = self.0.clone();
+        let task = AbortOnDropHandle::new(tokio::spawn(async move { service.send_request(request).await }));
+        task.await.unwrap_or_else(|error| Err(HttpError::new(HttpErrorKind::Unknown, error)))
     }
 }
 

@@ -11,7 +11,7 @@ use tokio::time::Instant;
 
 use super::parse_database;
 
-/// Smaller uploads, such as probes and manifests, never wait.
+/// Smaller uploads, such as probes and manifests, never wait for this window.
 const MIN_LIMITED_BYTES: u64 = 64 << 10;
 /// Also bounds an unused limit. The kernel still sends what an abandoned upload has buffered, so a burst on a link that
 /// has become slow would occupy it long after the timeout.

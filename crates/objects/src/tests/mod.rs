@@ -87,6 +87,26 @@ async fn object_is_damaged_only_if_it_always_fails_while_its_neighbor_never_does
 }
 
 #[tokio::test]
+async fn unanswered_small_uploads_are_bounded_and_delay_no_other_database() {
+    let answer_upload =
+        |_, head: &str| if head.contains("databases/1/") { String::new() } else { format_response(200, "") };
+    let server = MockServer::start("http", answer_upload).await;
+    let (store, _) = open_with_key(&build_config(&server));
+    let upload_object = async |path: String| store.put(&path.into(), "".into()).await.unwrap();
+    let hung_uploads = futures::future::join_all((0..100).map(|index| upload_object(format!("databases/1/{index}"))));
+    let other_upload = async {
+        while server.list_requests().len() < 32 {
+            tokio::time::sleep(Duration::from_millis(100)).await;
+        }
+        upload_object("databases/2/manifest".to_owned()).await
+    };
+    tokio::select! {
+        _ = hung_uploads => unreachable!("the server answers none of them"),
+        _ = other_upload => assert!(server.list_requests().len() < 50, "{} uploads", server.list_requests().len()),
+    }
+}
+
+#[tokio::test]
 async fn unanswered_write_times_out_and_is_repeated() {
     let server =
         MockServer::start("http", |index, _| if index == 0 { String::new() } else { format_response(200, "") }).await;
