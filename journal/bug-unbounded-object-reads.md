@@ -17,6 +17,8 @@ each of a starting node's requests read the cluster's marker itself. They now sh
 |Only a priority for clients' reads|A client waits for manifests and ingest, which background tasks have begun to load|
 |A fixed latency threshold|A distant store would always have the least limit|
 
+Small uploads have a limit of the same kind; see the [restart of a fleet](fleet-restart.md).
+
 **Cost.** The limit starts at 32 and doubles with each round trip. A store that suddenly becomes slow gets 8 reads at a time for up to a minute.
 
 **Tests.** The subject `healing/object_store_load`, and the tests of `request_window`.

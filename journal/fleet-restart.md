@@ -10,9 +10,11 @@ Each row is one run of a development build, on four cores of a saturated machine
 |---|---|---|---|---|---|---|---|
 |120|Reads bounded|1,050|0|522|59,038|57,330|1,919|
 |24|Reads bounded|1,887|0|43|4,918|4,214|597|
+|24|Also small uploads, and later hedges|2,058|0|36|5,000|1,539|643|
 
 No operator acted. With 120 databases, the processes had about 4.5 GB halfway through, and the last server ran after 5 minutes. Some of the first minute went to verifying the bucket at the
 proxy's address. Starts that waited for the store were replaced several times, which cost time but no commit.
 
-Nearly half of the reads were sent twice, because every response was slower than the hedge delay. The waiting requests were two for each shard, as many as
-the copies of their manifests, and uploads under 64 kB had no limit.
+Nearly half of the reads were sent twice, because every response was slower than the hedge delay. That delay now follows the recent latency, which removed two thirds of
+the abandoned requests. I took the waiting requests for manifests, and gave uploads under 64 kB a limit too. That did not lower their peak, whose cause is unknown. The count includes
+abandoned requests, and deletions, listings and probes pass no limit of the client. The last build was not run with 120 databases.
