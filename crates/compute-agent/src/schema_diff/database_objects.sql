@@ -48,7 +48,11 @@ SELECT catalog, id, column_number, owner, privileges, acl_kind, 'CHANGED PRIVILE
     UNION ALL SELECT tableoid, false, oid, 0, srvowner, srvacl, 'S' FROM pg_foreign_server
 ) AS objects (catalog, lacks_definition, id, column_number, owner, privileges, acl_kind)
 LEFT JOIN pg_init_privs ON (classoid, objoid, objsubid) = (catalog, id, column_number),
-    coalesce(initprivs, acldefault(acl_kind::"char", owner)) AS initial
+    -- `initdb` makes these grants after it has filled `pg_init_privs`.
+    coalesce(initprivs, acldefault(acl_kind::"char", owner) || CASE WHEN acl_kind = 'r' AND id IN (
+        SELECT oid FROM pg_class WHERE relnamespace = to_regnamespace('information_schema')
+            AND NOT relname ^@ '_pg_' AND relname NOT IN ('sql_parts', 'transforms')
+    ) THEN ARRAY[makeaclitem(0, owner, 'SELECT', false)] END) AS initial
 WHERE privileges IS NOT NULL AND NOT (privileges @> initial AND initial @> privileges) AND (id < 16384 OR lacks_definition
     OR (catalog, id) IN (SELECT classid, objid FROM pg_depend WHERE refclassid = 'pg_extension'::regclass AND deptype = 'e'));
 
