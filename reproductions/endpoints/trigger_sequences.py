@@ -40,3 +40,23 @@ def check_move_completes_with_row_version_trigger_on_many_tables(context):
     description = f"endpoint set: {result}; {pause_seconds=:.1f}"
     assert_true(result.exit_code == 0 and pause_seconds < 10, description)
     return description
+
+
+@define_case(timeout_seconds=120)
+def check_move_repeats_no_id_after_switch_to_sequence_of_search_path(context):
+    """Trigger: the sequences are in a schema of the function's `SET search_path`. Control: they are in `public`."""
+    schema = "sales" if context.should_inject_fault else "public"
+    assign_id = f"""CREATE OR REPLACE FUNCTION assign_id() RETURNS trigger LANGUAGE plpgsql SET search_path = {schema}
+        AS $$ BEGIN NEW.id = nextval('{{}}'); RETURN NEW; END $$"""
+    shop = start_shop(
+        context,
+        f"CREATE SCHEMA sales; CREATE SEQUENCE {schema}.old_ids; CREATE SEQUENCE {schema}.new_ids START 101",
+        "CREATE TABLE orders (id bigint PRIMARY KEY, total int)",
+        assign_id.format("old_ids"),
+        "CREATE TRIGGER assignment BEFORE INSERT ON orders FOR EACH ROW EXECUTE FUNCTION assign_id()",
+    )
+    shop.insert_orders(100)
+    shop.cluster.require_command("branch", "create", "shop/before")
+    shop.run_writes(assign_id.format("new_ids"))
+    last_issued_id = shop.insert_orders(100)
+    return shop.assert_next_id_is_new(shop.move_writes("before"), last_issued_id)

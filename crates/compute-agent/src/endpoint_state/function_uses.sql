@@ -6,11 +6,14 @@ WITH calls AS (
         prosrc, $$nextval[[:space:]]*[(][[:space:]]*'+(?:("[^"]+"|[^".']+)[.])?("[^"]+"|[^".']+)'$$, 'gi') AS parts
     WHERE pg_proc.oid >= 16384
 ), functions AS (
-    -- The search path of the function's callers is unknown.
-    SELECT function_oid, sequence_oid FROM calls, LATERAL (
-        SELECT oid AS sequence_oid FROM pg_class WHERE relname = names[2]::name AND relnamespace = ANY (CASE
-            WHEN names[1] IS NULL THEN ARRAY[pronamespace, to_regnamespace('public')::oid]
-            ELSE ARRAY(SELECT oid FROM pg_namespace WHERE nspname = names[1]::name) END) OFFSET 0)
+    -- The search path of the function's callers is unknown. A name that its own schema and `public` lack can be in any.
+    SELECT function_oid, sequence_oid FROM calls,
+        LATERAL (SELECT ARRAY(
+            SELECT oid FROM pg_class WHERE relname = names[2]::name AND relnamespace = ANY (CASE
+                WHEN names[1] IS NULL THEN ARRAY[pronamespace, to_regnamespace('public')::oid]
+                ELSE ARRAY(SELECT oid FROM pg_namespace WHERE nspname = names[1]::name) END)) AS oids OFFSET 0),
+        unnest(CASE WHEN oids = '{}' AND names[1] IS NULL
+            THEN ARRAY(SELECT oid FROM pg_class WHERE relname = names[2]::name) ELSE oids END) AS sequence_oid
     UNION
     SELECT objid, refobjid FROM pg_depend WHERE classid = 'pg_proc'::regclass AND refclassid = 'pg_class'::regclass
         AND (SELECT true FROM pg_sequence WHERE seqrelid = refobjid)
