@@ -4,6 +4,7 @@ from psycopg.conninfo import conninfo_to_dict, make_conninfo
 
 from reproductions.harness import (
     FIRST_PROXY_PORT,
+    QueryFailure,
     assert_equal,
     assert_true,
     define_case,
@@ -137,3 +138,19 @@ def check_uri_of_test_branch_works_with_channel_binding_and_local_gateway(contex
         (get_password(uri), ["test"]) if context.should_inject_fault else (get_password(main_uri), [*uris])
     )
     assert_equal("opened branches", list_opened_targets(password, uris), expected)
+
+
+@define_case(timeout_seconds=90)
+def check_password_of_deleted_test_branch_does_not_open_production(context):
+    """Trigger: a later restore with `--route writes` has the deleted branch's name. Control: another name."""
+    cluster = context.start_cluster(*CLUSTER_FLAGS)
+    run_query(cluster.create_database("shop"), "CREATE TABLE orders (id int)")
+    cluster.require_command("branch", "create", "shop/before")
+    password = conninfo_to_dict(cluster.get_uri("shop/before"))["password"]
+    cluster.require_command("branch", "delete", "shop/before")
+    name = "before" if context.should_inject_fault else "restored"
+    cluster.require_command("restore", "shop", "--at", "now", "--name", name, "--route", "writes")
+    result = try_query(
+        make_conninfo(cluster.get_uri(f"shop/{name}"), password=password), "INSERT INTO orders VALUES (1)"
+    )
+    assert_true(isinstance(result, QueryFailure), f"the deleted branch's password gave {result!r} on production")

@@ -157,11 +157,13 @@ impl BranchRecord {
         Secret::new(format!("{}{suffix}", database.superuser_password.expose_value()))
     }
 
-    /// Returns the superuser's second password, which opens only the branch with this name, and does not reveal the first.
+    /// Returns the superuser's second password, which opens only this branch and its resets, and does not reveal the first.
     pub fn derive_branch_password(&self, database: &DatabaseRecord) -> Secret {
         let password = self.get_superuser_password(database);
         let key = blake3::derive_key("branchline branch password v1", password.expose_value().as_bytes());
-        Secret::new(&blake3::keyed_hash(&key, format!("{}/{}", database.id, self.name).as_bytes()).to_hex()[..32])
+        Secret::new(
+            &blake3::keyed_hash(&key, format!("{} {}", self.get_original_id(), self.name).as_bytes()).to_hex()[..32],
+        )
     }
 }
 
