@@ -1,5 +1,6 @@
 """Snapshots that a request takes long after its arrival on a replica."""
 
+import contextlib
 import random
 import time
 
@@ -18,8 +19,9 @@ from reproductions.harness import (
 )
 from reproductions.replicas.answers import start_database
 from reproductions.support.nodes import pause_processes
-from reproductions.support.sessions import get_process_title
+from reproductions.support.sessions import BEGIN_REPORT, get_process_title
 from reproductions.support.stock import create_shared_directory
+from reproductions.support.wire import SYNC, encode_query, encode_statement, list_rows, open_wire_client
 
 WAIT = "SELECT wait_for_file()"
 READ = "SELECT value FROM counter"
@@ -61,6 +63,22 @@ def read_last_value(connection, request):
     return cursors[-1].fetchone()[0]
 
 
+@contextlib.contextmanager
+def commit_during_requests(context, database, uri, request_count):
+    """Commit once request_count requests are in wait_for_file. With the fault, the replica does not replay that inside the block."""
+    count_waiting = "SELECT count(*) FROM pg_stat_activity WHERE wait_event = 'PgSleep'"
+    is_waiting = wait_until(lambda: run_query(uri, count_waiting) == [(request_count,)], 30)
+    require_condition(is_waiting, f"fewer than {request_count=} requests are waiting")
+    processes = database.cluster.list_server_processes(list_replicas(database.cluster)[0])
+    startup_processes = [process for process in processes if "startup" in get_process_title(process)]
+    writer = context.open_connection(database.writes_uri)
+    with pause_processes(startup_processes if context.should_inject_fault else []):
+        run_statement(writer, "UPDATE counter SET value = 1")
+        if not context.should_inject_fault:
+            run_query(uri, READ)
+        yield
+
+
 @define_case(timeout_seconds=120)
 def check_later_snapshots_of_a_request_on_a_replica_are_fresh(context):
     """Each request reads after a commit that is acknowledged while it runs. Trigger: replay is paused meanwhile."""
@@ -74,16 +92,7 @@ def check_later_snapshots_of_a_request_on_a_replica_are_fresh(context):
         run_statement(connection, "ROLLBACK")
     marker_path.unlink()
     results = [start_thread(read_last_value, *arguments) for arguments in zip(connections, REQUESTS, strict=True)]
-    count_waiting = "SELECT count(*) FROM pg_stat_activity WHERE wait_event = 'PgSleep'"
-    is_waiting = wait_until(lambda: run_query(uri, count_waiting) == [(len(REQUESTS),)], 30)
-    require_condition(is_waiting, f"not all requests are waiting: {results=}")
-    processes = database.cluster.list_server_processes(list_replicas(database.cluster)[0])
-    startup_processes = [process for process in processes if "startup" in get_process_title(process)]
-    writer = context.open_connection(database.writes_uri)
-    with pause_processes(startup_processes if context.should_inject_fault else []):
-        run_statement(writer, "UPDATE counter SET value = 1")
-        if not context.should_inject_fault:
-            run_query(uri, READ)
+    with commit_during_requests(context, database, uri, len(REQUESTS)):
         marker_path.touch()
         time.sleep(0.5)
     stale_requests = [request for request, result in zip(REQUESTS, results, strict=True) if result.result(30) != 1]
@@ -108,3 +117,48 @@ def check_scan_with_volatile_function_survives_pruning(context):
     # Replay rightly cancels a scan that has no CPU for 100 ms while it has the page pinned.
     assert_true(len(failures) <= scan_count // 3, f"{len(failures)} of {scan_count} scans failed: {failures[:1]}")
     return f"{len(failures)} of {scan_count} scans failed"
+
+
+@define_case(timeout_seconds=120)
+def check_snapshot_behind_an_error_or_in_a_dynamic_string_is_fresh(context):
+    """Each request reads after a commit that is acknowledged while it runs. Trigger: replay is paused meanwhile."""
+    create_function = f"""CREATE FUNCTION read_later() RETURNS int LANGUAGE plpgsql AS $$ DECLARE result int; BEGIN
+        EXECUTE '{WAIT}; {READ}' INTO result; RETURN result; END $$"""
+    marker_path = create_shared_directory(context) / "marker"
+    database, uri = start_database(context, 1, CREATE_COUNTER, CREATE_FUNCTIONS % marker_path, create_function)
+    failure = "SELECT 1 / wait_for_file()"
+    # The messages, and the number of their ReadyForQuery responses.
+    requests = {
+        "pipeline": (encode_statement(failure) + SYNC + encode_statement(READ) + SYNC, 2),
+        "queries": (encode_query(failure) + encode_query(READ), 2),
+        "successful queries": (encode_query(WAIT) + encode_query(READ), 2),
+        "transaction": (encode_query(failure) + encode_query(f"{BEGIN_REPORT}; {READ}; COMMIT"), 2),
+        "dynamic string": (encode_query("SELECT read_later()"), 1),
+    }
+    results = {
+        name: start_thread(open_wire_client(context, uri, timeout_seconds=60).exchange_messages, messages, b"Z", count)
+        for name, (messages, count) in requests.items()
+    }
+    with commit_during_requests(context, database, uri, len(requests)):
+        marker_path.touch()
+        time.sleep(0.5)
+    stale_requests = [name for name, result in results.items() if list_rows(result.result(60))[-1:] != ["1"]]
+    assert_equal("requests that missed the commit", stale_requests, [])
+
+
+@define_case(timeout_seconds=120)
+def check_pipelined_read_leaves_a_lagging_replica(context):
+    """A read is pipelined behind another one's Sync. Trigger: replay stops during the first."""
+    marker_path = create_shared_directory(context) / "marker"
+    database, uri = start_database(context, 1, CREATE_COUNTER, CREATE_FUNCTIONS % marker_path)
+    client = open_wire_client(context, uri, timeout_seconds=60)
+    client.send_messages(encode_statement(WAIT) + SYNC + encode_statement(READ) + SYNC)
+    with commit_during_requests(context, database, uri, 1):
+        marker_path.touch()
+        start_time = time.monotonic()
+        responses = client.receive_responses() + client.receive_responses()
+        elapsed_seconds = time.monotonic() - start_time
+    assert_equal(f"rows of {responses}", list_rows(responses), ["0", "1"])
+    assert_true(
+        elapsed_seconds < 9, f"the reads have waited for the timeout of an open transaction: {elapsed_seconds=:.1f}"
+    )

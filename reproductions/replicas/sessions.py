@@ -215,3 +215,16 @@ def check_serializable_sessions_survive_the_first_replica(context):
         results = [try_statement(connection, query) for connection in connections]
         assert_equal("results with SET, startup options and ALTER ROLE", results, [[(1000, level)]] * 3)
         time.sleep(0.2)
+
+
+@define_case(timeout_seconds=120)
+def check_client_cannot_end_or_pause_replay(context):
+    """A superuser calls two functions beside a report. Trigger: a replica serves them. Control: the primary does."""
+    database, uri = start_database(context, int(context.should_inject_fault), CREATE_ORDERS)
+    report = context.open_connection(uri)
+    run_statement(report, "BEGIN")
+    for call in "pg_wal_replay_pause()", "pg_promote(wait => false)":
+        result = try_query(uri, f"SELECT {call}")
+        assert_true(isinstance(result, QueryFailure), f"{call} has returned {result}")
+    run_query(database.writes_uri, "INSERT INTO customers VALUES (1000)")
+    assert_equal("rows of the report", try_statement(report, "SELECT count(*) FROM customers"), [(1001,)])

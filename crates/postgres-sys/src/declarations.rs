@@ -750,6 +750,7 @@ declare_postgres_interface! {
         ProcGlobal: *mut PROC_HDR;
         ProcLastRecPtr: XLogRecPtr;
         ProcessUtility_hook: ProcessUtility_hook_type;
+        QueryCancelHoldoffCount: u32;
         QueryCancelPending: c_int;
         TransactionTimeoutPending: c_int;
         ReplicationSlotCtl: *mut ReplicationSlotCtlData;
@@ -1105,6 +1106,7 @@ declare_postgres_interface! {
         fn pq_getbyte() -> c_int;
         fn pq_getbytes(buffer: *mut c_void, length: usize) -> c_int;
         fn pq_getmessage(buffer: *mut StringInfoData, max_length: c_int) -> c_int;
+        fn pq_peekbyte() -> c_int;
         fn pq_startmsgread();
         fn pstrdup(text: *const c_char) -> *mut c_char;
         fn quote_qualified_identifier(qualifier: *const c_char, name: *const c_char) -> *mut c_char;

@@ -128,7 +128,9 @@ unsafe extern "C" fn end_executor(query: *mut sys::QueryDesc) {
             history::record_query(query);
         }
         get_next_hooks().end_executor.unwrap_or(sys::standard_ExecutorEnd)(query);
-        replica::later_snapshots::finish_nested_statement(sys::QueryDesc::dest.read_value(query));
+        let (plan, text) =
+            (sys::QueryDesc::plannedstmt.read_value(query), sys::QueryDesc::sourceText.read_value(query));
+        replica::later_snapshots::finish_nested_statement(plan, text, sys::QueryDesc::dest.read_value(query));
     }
 }
 
@@ -178,7 +180,7 @@ unsafe extern "C" fn process_utility(
             if tag == sys::CMDTAG_CHECKPOINT {
                 explicit_flush::wait_for_written_wal(Lsn::MAX);
             }
-            replica::later_snapshots::finish_nested_statement(destination);
+            replica::later_snapshots::finish_nested_statement(plan, text, destination);
         });
     }
 }

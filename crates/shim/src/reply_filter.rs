@@ -17,7 +17,6 @@ pub const ERROR_RESPONSE: u8 = b'E';
 pub const READY_FOR_QUERY: u8 = b'Z';
 pub const NOTICE_RESPONSE: u8 = b'N';
 pub const COMMAND_COMPLETE: u8 = b'C';
-const PORTAL_SUSPENDED: u8 = b's';
 /// `DataRow`, `CopyData`, `CommandComplete`, `PortalSuspended`, `FunctionCallResponse`, `RowDescription`,
 /// `ParameterDescription` and `NoData`.
 const RESULT_TAGS: &[u8] = b"DdCsVTtn";
@@ -39,10 +38,7 @@ unsafe extern "C" fn put_message(tag: c_char, body: *const c_char, length: usize
     // SAFETY: PostgreSQL passes a null pointer only for an empty body.
     let body = if length == 0 { &[] } else { unsafe { std::slice::from_raw_parts(body.cast(), length) } };
     match tag as u8 {
-        READY_FOR_QUERY => {
-            partial_requests::finish_request();
-            later_snapshots::finish_request();
-        }
+        READY_FOR_QUERY => partial_requests::finish_request(),
         // Every other mark states the batch's outcome.
         ERROR_RESPONSE if matches!(ErrorMark::split_from(body).0, None | Some(ErrorMark::Terminated)) => {
             return send_message(tag, amend_error(ErrorMark::split_from(body).1).as_deref().unwrap_or(body));
@@ -54,9 +50,7 @@ unsafe extern "C" fn put_message(tag: c_char, body: *const c_char, length: usize
         _ => {}
     }
     let result = send_message(tag, body);
-    if matches!(tag as u8, COMMAND_COMPLETE | PORTAL_SUSPENDED) {
-        later_snapshots::finish_statement(body);
-    }
+    later_snapshots::observe_reply(tag as u8, body);
     result
 }
 

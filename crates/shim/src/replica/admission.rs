@@ -74,6 +74,17 @@ fn hold_back_input() {
     keep_cancellation_during(|| wait_for_read_index(false));
 }
 
+/// Runs after `ReadyForQuery`, outside a transaction. The client expects no error before its next request, so a cancel request
+/// must wait for that, as it does in `recv`.
+pub fn admit_buffered_request() {
+    // SAFETY: it is a plain variable of this process, and the wait raises only `FATAL` errors meanwhile.
+    unsafe {
+        sys::QueryCancelHoldoffCount += 1;
+        hold_back_input();
+        sys::QueryCancelHoldoffCount -= 1;
+    }
+}
+
 pub fn expire_read_index() {
     ADMISSION_TIME.set(None);
 }
@@ -109,8 +120,8 @@ pub fn renew_read_index() {
     }
 }
 
-/// Runs before a transaction's route is checked, because the routes arrive with a read index. It covers the transactions
-/// that `later_snapshots` does not precede, such as one that is pipelined behind an error.
+/// Runs before a transaction's route is checked, because the routes arrive with a read index. It covers any transaction
+/// that `later_snapshots` has not preceded.
 pub fn renew_routes() {
     if serves_replica_client() && read_global!(ParallelWorkerNumber) < 0 && ADMISSION_TIME.get().is_none() {
         wait_for_read_index(false);

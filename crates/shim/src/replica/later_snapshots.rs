@@ -4,7 +4,7 @@
 //!
 //! |Snapshot of|Waits at|
 //! |---|---|
-//! |A later statement of a query string or a pipeline|The previous `CommandComplete`|
+//! |A later statement of a query string or a pipeline|The previous `CommandComplete` or `ReadyForQuery`|
 //! |A query or an expression in a procedural language or in C|The library's call of SPI or `GetTransactionSnapshot`|
 //! |A statement in a volatile SQL function|The function's call, and the end of its previous statement|
 
@@ -17,13 +17,18 @@ use std::sync::OnceLock;
 
 use branchline_types::Result;
 
-use super::admission::{expire_read_index, needs_read_index, renew_read_index};
+use super::admission::{admit_buffered_request, expire_read_index, needs_read_index, renew_read_index};
 use crate::interception::builtins::intercept_builtins;
 use crate::interception::{Call, Interception, define_checks};
 use crate::postgres::sys::{self, Oid, PlannedStmt};
-use crate::postgres::{has_fixed_snapshot, read_global};
+use crate::postgres::{borrow_text, has_fixed_snapshot, read_global};
+use crate::reply_filter::{COMMAND_COMPLETE, READY_FOR_QUERY};
 use crate::server::get_server;
 
+const BIND_COMPLETE: u8 = b'2';
+const PORTAL_SUSPENDED: u8 = b's';
+const SYNC: u8 = b'S';
+const TERMINATE: u8 = b'X';
 const SYNC_MESSAGE_BYTES: i64 = 5;
 
 static BUILTINS: &[Interception] =
@@ -44,6 +49,8 @@ static NEXT_NEEDS_HOOK: OnceLock<sys::needs_fmgr_hook_type> = OnceLock::new();
 thread_local! {
     /// The address of the running query string, and whether text follows its current top-level statement.
     static HAS_LATER_TEXT: Cell<Option<(*const c_char, bool)>> = const { Cell::new(None) };
+    /// The current request uses the extended protocol.
+    static HAS_BOUND_PORTAL: Cell<bool> = const { Cell::new(false) };
 }
 
 /// Runs in a replica's postmaster.
@@ -110,10 +117,47 @@ pub fn begin_function(function: Oid) {
     }
 }
 
-/// Runs after each statement. An SQL function discards the results of all its statements but the last.
-pub fn finish_nested_statement(destination: *mut sys::DestReceiver) {
-    let is_in_function = !read_global!(error_context_stack).is_null();
-    if is_in_function && destination == read_global!(None_Receiver) {
+/// Tells whether a statement that can read follows `plan` in `text`. A wait before a transaction's end would only keep its locks
+/// from replay.
+///
+/// # Safety
+/// `plan` is live, and `text` is null or a C string.
+unsafe fn has_later_text(plan: *mut PlannedStmt, text: *const c_char) -> bool {
+    // SAFETY: the caller guarantees it.
+    unsafe {
+        // A length of zero stands for the rest.
+        let (location @ 0.., length @ 1..) =
+            (PlannedStmt::stmt_location.read_value(plan), PlannedStmt::stmt_len.read_value(plan))
+        else {
+            return false;
+        };
+        let later_text = borrow_text(text).get(location as usize + length as usize..).unwrap_or_default();
+        let Some(start) = later_text.iter().position(|byte| *byte != b';' && !byte.is_ascii_whitespace()) else {
+            return false;
+        };
+        let is_next = |keyword: &[u8]| {
+            later_text[start..].get(..keyword.len()).is_some_and(|text| text.eq_ignore_ascii_case(keyword))
+        };
+        !(is_next(b"COMMIT") || is_next(b"END") || is_next(b"ROLLBACK"))
+    }
+}
+
+/// Runs after each statement. An SQL function discards the results of all its statements but the last, and SPI runs all
+/// statements of a string in one call.
+///
+/// # Safety
+/// `plan` is live, and `text` is null or a C string.
+pub unsafe fn finish_nested_statement(
+    plan: *mut PlannedStmt,
+    text: *const c_char,
+    destination: *mut sys::DestReceiver,
+) {
+    let is_in_function = !read_global!(error_context_stack).is_null() && text != read_global!(debug_query_string);
+    // SAFETY: the caller guarantees it.
+    if is_in_function
+        && needs_read_index()
+        && (destination == read_global!(None_Receiver) || unsafe { has_later_text(plan, text) })
+    {
         prepare_snapshot();
     }
 }
@@ -124,44 +168,54 @@ pub fn finish_nested_statement(destination: *mut sys::DestReceiver) {
 /// `plan` is live, and `text` is its source.
 pub unsafe fn record_statement(plan: *mut PlannedStmt, text: *const c_char) {
     let is_recorded = HAS_LATER_TEXT.get().is_some_and(|(recorded_text, _)| recorded_text == text);
-    if !get_server().is_replica() || text != read_global!(debug_query_string) || is_recorded {
-        return;
+    if get_server().is_replica() && text == read_global!(debug_query_string) && !is_recorded {
+        // SAFETY: the caller guarantees it.
+        HAS_LATER_TEXT.set(Some((text, unsafe { has_later_text(plan, text) })));
     }
-    // SAFETY: the statement lies within `text`. A length of zero stands for the rest.
-    let later_text = unsafe {
-        match (PlannedStmt::stmt_location.read_value(plan), PlannedStmt::stmt_len.read_value(plan)) {
-            (location @ 0.., length @ 1..) if !text.is_null() => text.add((location + length) as usize),
-            _ => c"".as_ptr(),
-        }
-    };
-    // SAFETY: it is a C string, whose first byte can be read. Only a statement's separator is scanned.
-    let next_byte = (0..).map(|index| unsafe { later_text.add(index).read() } as u8).find(|byte| !is_separator(*byte));
-    HAS_LATER_TEXT.set(Some((text, next_byte != Some(0))));
 }
 
-fn is_separator(byte: u8) -> bool {
-    byte == b';' || byte.is_ascii_whitespace()
+/// Returns the type of the next message, if PostgreSQL has received it. One that is still in the socket waits in `recv`.
+fn peek_message() -> Option<u8> {
+    // SAFETY: with buffered data, both functions only read variables.
+    unsafe { (sys::pq_buffer_remaining_data() > 0).then(|| sys::pq_peekbyte() as u8) }
 }
 
-/// Runs after the `CommandComplete` with `body`, or a `PortalSuspended`. A later message that is still in the socket waits in `recv`.
-pub fn finish_statement(body: &[u8]) {
-    let has_later_text = HAS_LATER_TEXT.take().is_some_and(|(_, has_later_text)| has_later_text);
+/// Runs after each message to the client.
+pub fn observe_reply(tag: u8, body: &[u8]) {
+    match tag {
+        BIND_COMPLETE => HAS_BOUND_PORTAL.set(true),
+        COMMAND_COMPLETE | PORTAL_SUSPENDED => finish_statement(body),
+        READY_FOR_QUERY => finish_request(body),
+        _ => {}
+    }
+}
+
+fn finish_statement(body: &[u8]) {
+    let has_later_text = HAS_LATER_TEXT.take().map(|(_, has_later_text)| has_later_text);
     // Drivers send these with a transaction's first query, and they read no table.
     if !matches!(body, b"BEGIN\0" | b"START TRANSACTION\0" | b"SET\0") {
         expire_read_index();
     }
+    if !needs_read_index() {
+        return;
+    }
     // SAFETY: both functions only read variables.
-    unsafe {
-        if needs_read_index()
-            && (has_later_text || sys::pq_buffer_remaining_data() > SYNC_MESSAGE_BYTES)
-            && !(has_fixed_snapshot() && sys::IsTransactionBlock())
-        {
-            renew_read_index();
-        }
+    let (is_in_block, buffered_count) = unsafe { (sys::IsTransactionBlock(), sys::pq_buffer_remaining_data()) };
+    let is_query_message = has_later_text.is_some() && !HAS_BOUND_PORTAL.get();
+    let ends_request = !is_in_block && (is_query_message || peek_message() == Some(SYNC));
+    let has_later_statement = has_later_text == Some(true) || (buffered_count > SYNC_MESSAGE_BYTES && !ends_request);
+    if has_later_statement && !(is_in_block && has_fixed_snapshot()) {
+        renew_read_index();
     }
 }
 
-/// Runs at each `ReadyForQuery`.
-pub fn finish_request() {
+/// A pipelined request outside a transaction waits only now, so that it can still go to another server. A failed transaction
+/// takes no snapshot before its next `CommandComplete`.
+fn finish_request(status: &[u8]) {
     HAS_LATER_TEXT.set(None);
+    HAS_BOUND_PORTAL.set(false);
+    if status == b"I" && needs_read_index() && peek_message().is_some_and(|tag| tag != TERMINATE) {
+        crate::session_state::flush_messages();
+        admit_buffered_request();
+    }
 }

@@ -20,7 +20,10 @@ const SEQUENCE_READ: &str = "read the position of a sequence";
 const HINT: &str = "Use an endpoint without replicas.";
 
 /// `pg_get_sequence_data` stays allowed. Only `pg_dump` calls it, and needs a position that no committed value exceeds.
-static BUILTINS: &[Interception] = define_interceptions!(read_sequence => [pg_sequence_last_value]);
+static BUILTINS: &[Interception] = define_interceptions! {
+    read_sequence => [pg_sequence_last_value],
+    control_replay => [pg_promote, pg_wal_replay_pause],
+};
 
 pub fn install_hooks() -> Result<()> {
     if !get_server().is_replica() {
@@ -78,6 +81,12 @@ pub fn make_sequence_read_prunable() {
             sys::ReleaseSysCache(row);
         }
     }
+}
+
+/// Every session of the replica would wait for replay, until its agent has restarted it.
+fn control_replay(call: Call) -> usize {
+    refuse_action("end or pause replay");
+    call.run_original()
 }
 
 fn read_sequence(call: Call) -> usize {

@@ -33,6 +33,7 @@ pub use self::blocking::{check_seed, record_finished_write};
 pub use self::channels::finish_notifications;
 pub use self::cursors::has_shared_snapshot;
 pub use self::external_effects::{announce_external_effect, clear_announcement_flag, map_announcement_flags};
+pub use self::output::flush_messages;
 pub use self::sequences::{discard_outdated_sequence_caches, record_setval};
 use crate::errors::{FEATURE_NOT_SUPPORTED, raise_error};
 use crate::login_origin::{find_state_key, get_session_keys, is_report_token};
