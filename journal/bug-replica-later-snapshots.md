@@ -26,11 +26,14 @@ cannot tell how far the server has run ahead. A wait that only the 10 ms cause i
 A model-run test of the fix found two gaps. A statement that was pipelined behind an error, or was the second in a string of `EXECUTE`, did not wait. And a
 pipelined request waited before the previous one's `Sync`, where it could not go to another server after 1 s. It now waits after `ReadyForQuery`.
 
-**Cost.** A transaction in one request now holds its locks across waits, as one in several requests does, so replay of an exclusive lock can cancel it.
-Each later statement of a query string or a pipeline waits one round trip, unless its transaction has a fixed snapshot. So does
+The same test lost its connection at 46 of 80 truncations: a short transaction in one query string waited for replay, which waited for its lock. That wait is
+now postponed like one for a pin, and both only while the last read index is under 100 ms old.
+
+**Cost.** Each later statement of a query string or a pipeline waits one round trip, unless its transaction has a fixed snapshot. So does
 each snapshot in a function after a clock read. On a loaded machine, with test builds, a pipeline of 500 reads took 118-129 ms instead of 17-19 ms, and 20,000 calls of a
 volatile function took 121-131 ms instead of 89-99 ms. Volatile SQL functions that are not inlined pass the function hook.
 
 **Tests.** `later_snapshots_of_a_request_on_a_replica_are_fresh`, `later_transaction_of_a_request_on_a_replica_is_fresh`,
 `request_on_a_replica_starts_no_transaction_on_the_previous_branch`, `scan_with_volatile_function_survives_pruning`,
-`snapshot_behind_an_error_or_in_a_dynamic_string_is_fresh`, `pipelined_read_leaves_a_lagging_replica`.
+`snapshot_behind_an_error_or_in_a_dynamic_string_is_fresh`, `pipelined_read_leaves_a_lagging_replica`,
+`transaction_in_one_request_survives_exclusive_locks`.

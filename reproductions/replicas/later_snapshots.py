@@ -135,10 +135,20 @@ def check_snapshot_behind_an_error_or_in_a_dynamic_string_is_fresh(context):
         "transaction": (encode_query(failure) + encode_query(f"{BEGIN_REPORT}; {READ}; COMMIT"), 2),
         "dynamic string": (encode_query("SELECT read_later()"), 1),
     }
-    results = {
-        name: start_thread(open_wire_client(context, uri, timeout_seconds=60).exchange_messages, messages, b"Z", count)
-        for name, (messages, count) in requests.items()
-    }
+    clients = {name: open_wire_client(context, uri, timeout_seconds=60) for name in requests}
+
+    def start_requests():
+        return {
+            name: start_thread(clients[name].exchange_messages, messages, b"Z", count)
+            for name, (messages, count) in requests.items()
+        }
+
+    # A function's first call also prepares its plans, which must not be the only step that waits.
+    marker_path.touch()
+    for result in start_requests().values():
+        result.result(60)
+    marker_path.unlink()
+    results = start_requests()
     with commit_during_requests(context, database, uri, len(requests)):
         marker_path.touch()
         time.sleep(0.5)
@@ -162,3 +172,22 @@ def check_pipelined_read_leaves_a_lagging_replica(context):
     assert_true(
         elapsed_seconds < 9, f"the reads have waited for the timeout of an open transaction: {elapsed_seconds=:.1f}"
     )
+
+
+@define_case(timeout_seconds=120)
+def check_transaction_in_one_request_survives_exclusive_locks(context):
+    """A job reloads a small table. Trigger: it uses TRUNCATE. Control: it uses DELETE."""
+    database, uri = start_database(context, 1, CREATE_COUNTER)
+    # The gateway cannot repeat a request whose first result has filled the server's buffer.
+    request = f"BEGIN; SELECT repeat('x', 9000) FROM counter; {READ}; {READ}; {READ}; COMMIT"
+    readers = context.start_clients(uri, [lambda connection: connection.execute(request)])
+    writer, reload_count = context.open_connection(database.writes_uri), 30
+    command = "TRUNCATE" if context.should_inject_fault else "DELETE FROM"
+    for _ in range(reload_count):
+        time.sleep(0.3)
+        run_statement(writer, f"{command} counter; INSERT INTO counter VALUES (1)")
+    readers.stop_threads()
+    # Replay rightly cancels a reader that has no CPU for 100 ms.
+    detail = f"{len(readers.failures)} of {len(readers.completion_times)} requests failed: {readers.failures[:1]}"
+    assert_true(readers.completion_times and len(readers.failures) <= reload_count // 3, detail)
+    return detail

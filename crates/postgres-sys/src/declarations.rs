@@ -242,6 +242,7 @@ declare_postgres_interface! {
         LargeObjectRelationId: Oid;
         MAIN_FORKNUM: ForkNumber;
         MAX_BACKENDS: usize;
+        NUM_AUXILIARY_PROCS: usize;
         NAMEDATALEN: usize;
         NAMEOID: Oid;
         NAMESPACENAME: c_int;
@@ -410,6 +411,7 @@ declare_postgres_interface! {
         PORT_CLIENT_ADDRESS_OFFSET = "offsetof(Port, raddr.addr)";
         POSITION_ITEM_SIZE = "sizeof(BTScanPosItem)";
         PREFETCH_RESULT_SIZE = "sizeof(PrefetchBufferResult)";
+        PROCESS_SIZE = "sizeof(PGPROC)";
         PROC_ARRAY_LOCK_INDEX = "(LWLockPadded *) ProcArrayLock - MainLWLockArray";
         PROTOCOL_METHODS_SIZE = "sizeof(PQcommMethods)";
         PUBLICATION_DESCRIPTION_SIZE = "sizeof(PublicationDesc)";
@@ -560,10 +562,10 @@ declare_postgres_interface! {
         ObjectAccessPostCreate { is_internal: bool }
         PGPROC {
             waitLSN: XLogRecPtr, syncRepState: c_int, xmin: TransactionId, pgxactoff: c_int, statusFlags: u8,
-            recoveryConflictPending: bool
+            recoveryConflictPending: bool, wait_event_info: u32
         }
         PQcommMethods { flush: FlushMethod, putmessage: PutMessageMethod }
-        PROC_HDR { statusFlags: *mut u8 }
+        PROC_HDR { statusFlags: *mut u8, allProcs: *mut PGPROC }
         ParallelIndexScanDescData {}
         ParamListInfoData {}
         ParseState {}
@@ -725,6 +727,7 @@ declare_postgres_interface! {
         IsUnderPostmaster: bool;
         LockTimeout: c_int;
         MainLWLockArray: *mut LWLockPadded;
+        MaxBackends: c_int;
         MyBEEntry: *mut PgBackendStatus;
         MyBackendType: BackendType;
         MyBgworkerEntry: *mut BackgroundWorker;

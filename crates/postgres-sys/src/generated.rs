@@ -190,6 +190,7 @@ pub const LargeObjectMetadataRelationId: Oid = 2995;
 pub const LargeObjectRelationId: Oid = 2613;
 pub const MAIN_FORKNUM: ForkNumber = 0;
 pub const MAX_BACKENDS: usize = 262143;
+pub const NUM_AUXILIARY_PROCS: usize = 38;
 pub const NAMEDATALEN: usize = 64;
 pub const NAMEOID: Oid = 19;
 pub const NAMESPACENAME: c_int = 37;
@@ -355,6 +356,7 @@ pub const PORTAL_OPTIONS_OFFSET: usize = 124;
 pub const PORT_CLIENT_ADDRESS_OFFSET: usize = 152;
 pub const POSITION_ITEM_SIZE: usize = 10;
 pub const PREFETCH_RESULT_SIZE: usize = 8;
+pub const PROCESS_SIZE: usize = 832;
 pub const PROC_ARRAY_LOCK_INDEX: usize = 4;
 pub const PROTOCOL_METHODS_SIZE: usize = 48;
 pub const PUBLICATION_DESCRIPTION_SIZE: usize = 10;
@@ -676,6 +678,7 @@ impl PGPROC {
     pub const pgxactoff: Field<Self, c_int> = Field::new(64);
     pub const statusFlags: Field<Self, u8> = Field::new(148);
     pub const recoveryConflictPending: Field<Self, bool> = Field::new(89);
+    pub const wait_event_info: Field<Self, u32> = Field::new(712);
 }
 
 impl PQcommMethods {
@@ -685,6 +688,7 @@ impl PQcommMethods {
 
 impl PROC_HDR {
     pub const statusFlags: Field<Self, *mut u8> = Field::new(24);
+    pub const allProcs: Field<Self, *mut PGPROC> = Field::new(0);
 }
 
 impl PgBackendStatus {

@@ -203,9 +203,22 @@ pub fn process_interrupts() {
     }
 }
 
+const WAIT_CLASS_MASK: u32 = 0xFF00_0000;
+
 pub fn get_wait_class() -> u32 {
-    const WAIT_CLASS_MASK: u32 = 0xFF00_0000;
     get_wait_event() & WAIT_CLASS_MASK
+}
+
+/// The startup process is the only auxiliary process that takes a lock on a table.
+pub fn is_replay_waiting_for_lock() -> bool {
+    // SAFETY: the entries of the auxiliary processes follow those of the backends, in shared memory.
+    unsafe {
+        let processes = sys::PROC_HDR::allProcs.read_value(read_global!(ProcGlobal));
+        (0..sys::NUM_AUXILIARY_PROCS).any(|index| {
+            let process = processes.byte_add((read_global!(MaxBackends) as usize + index) * sys::PROCESS_SIZE);
+            sys::PGPROC::wait_event_info.read_value(process) & WAIT_CLASS_MASK == sys::PG_WAIT_LOCK
+        })
+    }
 }
 
 pub fn is_waiting_for_lock() -> bool {

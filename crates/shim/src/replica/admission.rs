@@ -4,7 +4,7 @@
 //! invalidations before it advances, so the same wait covers catalogs and cached plans.
 //!
 //! A later snapshot of the request needs a new read index once anything can have revealed that time has passed: the end of
-//! a statement or a transaction, a sleep, a lock wait, another server or the clock. Until then, the execution equals one that took no time.
+//! a transaction, a sleep, a lock wait, another server or the clock. Until then, the execution equals one that took no time.
 
 #![allow(unsafe_code)]
 
@@ -16,7 +16,10 @@ use std::time::{Duration, Instant};
 use crate::backend::get_replay_lsn;
 use crate::errors::{ADMIN_SHUTDOWN, FEATURE_NOT_SUPPORTED, STALE_ROUTE, raise_error};
 use crate::late_cancellation::keep_cancellation_during;
-use crate::postgres::{find_client_socket, get_wait_class, get_wait_event, process_interrupts, read_global, sys};
+use crate::postgres::{
+    find_client_socket, get_wait_class, get_wait_event, is_replay_waiting_for_lock, process_interrupts, read_global,
+    sys,
+};
 use crate::server::{find_server, get_server};
 
 /// A session that can move then goes to another server. Each move costs a login, so a brief overload must cause none.
@@ -25,7 +28,9 @@ const MOVE_TIMEOUT: Duration = Duration::from_secs(1);
 const ADMISSION_TIMEOUT: Duration = Duration::from_secs(10);
 /// A round trip for each row's call of a volatile function would multiply a report's duration.
 const MAX_READ_INDEX_AGE: Duration = Duration::from_millis(10);
-const PIN_POLL_INTERVAL: Duration = Duration::from_millis(1);
+/// The `max_standby_streaming_delay`, after which replay cancels a reader that blocks it.
+const MAX_POSTPONED_AGE: Duration = Duration::from_millis(100);
+const CONFLICT_POLL_INTERVAL: Duration = Duration::from_millis(1);
 
 thread_local! {
     /// This process has a client's startup packet, and began its login on a replica.
@@ -34,6 +39,8 @@ thread_local! {
     static ADMITTED_BYTE_COUNT: Cell<u64> = const { Cell::new(0) };
     /// The end of the last wait, unless its read index has expired.
     static ADMISSION_TIME: Cell<Option<Instant>> = const { Cell::new(None) };
+    /// A top-level statement has ended since the last wait.
+    static HAS_FINISHED_STATEMENT: Cell<bool> = const { Cell::new(false) };
 }
 
 /// Runs after a client's startup packet, before any catalog is read. Cancel requests and probes have ended by then.
@@ -60,7 +67,7 @@ pub fn admit_input(socket: c_int, byte_count: u64, has_loan: bool) {
     let admitted_count = ADMITTED_BYTE_COUNT.take();
     if has_loan {
         hold_back_input();
-    } else if byte_count <= admitted_count && ADMISSION_TIME.get().is_some() {
+    } else if byte_count <= admitted_count && ADMISSION_TIME.get().is_some() && !HAS_FINISHED_STATEMENT.get() {
         ADMITTED_BYTE_COUNT.set(admitted_count - byte_count);
     } else {
         // SAFETY: PostgreSQL never closes the socket.
@@ -71,7 +78,7 @@ pub fn admit_input(socket: c_int, byte_count: u64, has_loan: bool) {
 }
 
 fn hold_back_input() {
-    keep_cancellation_during(|| wait_for_read_index(false));
+    keep_cancellation_during(|| wait_for_read_index(None));
 }
 
 /// Runs after `ReadyForQuery`, outside a transaction. The client expects no error before its next request, so a cancel request
@@ -83,6 +90,10 @@ pub fn admit_buffered_request() {
         hold_back_input();
         sys::QueryCancelHoldoffCount -= 1;
     }
+}
+
+pub fn record_statement_end() {
+    HAS_FINISHED_STATEMENT.set(true);
 }
 
 pub fn expire_read_index() {
@@ -106,12 +117,14 @@ fn serves_replica_client() -> bool {
 
 /// Tells whether a new snapshot must follow `renew_read_index`.
 pub fn needs_read_index() -> bool {
-    serves_replica_client() && ADMISSION_TIME.get().is_none_or(|time| time.elapsed() >= MAX_READ_INDEX_AGE)
+    serves_replica_client()
+        && (HAS_FINISHED_STATEMENT.get()
+            || ADMISSION_TIME.get().is_none_or(|time| time.elapsed() >= MAX_READ_INDEX_AGE))
 }
 
 /// Waits inside a request. The caller can raise an error, and take a lock.
 pub fn renew_read_index() {
-    wait_for_read_index(ADMISSION_TIME.get().is_some());
+    wait_for_read_index(ADMISSION_TIME.get().map(|time| time + MAX_POSTPONED_AGE));
     // SAFETY: a lock's acquisition does the same. A transaction that has its locks would otherwise keep its cached plans.
     unsafe {
         if sys::IsTransactionState() {
@@ -124,17 +137,20 @@ pub fn renew_read_index() {
 /// that `later_snapshots` has not preceded.
 pub fn renew_routes() {
     if serves_replica_client() && read_global!(ParallelWorkerNumber) < 0 && ADMISSION_TIME.get().is_none() {
-        wait_for_read_index(false);
+        wait_for_read_index(None);
     }
 }
 
 /// After a promotion it returns at once, and the writer's lease takes the place of the read index.
 ///
-/// With `may_postpone`, it also returns without a read index while replay waits for this process's pin. Replay would otherwise
-/// cancel a scan that is about to release it, and still does so if that takes `max_standby_streaming_delay`.
-fn wait_for_read_index(may_postpone: bool) {
-    // SAFETY: the function only reads this process's pins.
-    let must_postpone = || may_postpone && unsafe { sys::HoldingBufferPinThatDelaysRecovery() };
+/// Before `postponement_deadline`, it also returns without a read index while replay waits for a lock or for this process's pin.
+/// The two would otherwise wait for each other, until replay cancels a transaction that was about to end.
+fn wait_for_read_index(postponement_deadline: Option<Instant>) {
+    let must_postpone = || {
+        postponement_deadline.is_some_and(|deadline| Instant::now() < deadline)
+            // SAFETY: the function only reads this process's pins.
+            && (unsafe { sys::HoldingBufferPinThatDelaysRecovery() } || is_replay_waiting_for_lock())
+    };
     if must_postpone() {
         return;
     }
@@ -152,9 +168,10 @@ fn wait_for_read_index(may_postpone: bool) {
         }
         !server.is_replica() || must_postpone()
     };
-    let poll_interval = may_postpone.then_some(PIN_POLL_INTERVAL);
+    let poll_interval = postponement_deadline.map(|_| CONFLICT_POLL_INTERVAL);
     if server.get_read_rounds().wait_for_admission_with_interval(round, poll_interval, check_wait) {
         ADMISSION_TIME.set(Some(Instant::now()));
+        HAS_FINISHED_STATEMENT.set(false);
     }
 }
 

@@ -17,7 +17,9 @@ use std::sync::OnceLock;
 
 use branchline_types::Result;
 
-use super::admission::{admit_buffered_request, expire_read_index, needs_read_index, renew_read_index};
+use super::admission::{
+    admit_buffered_request, expire_read_index, needs_read_index, record_statement_end, renew_read_index,
+};
 use crate::interception::builtins::intercept_builtins;
 use crate::interception::{Call, Interception, define_checks};
 use crate::postgres::sys::{self, Oid, PlannedStmt};
@@ -194,7 +196,7 @@ fn finish_statement(body: &[u8]) {
     let has_later_text = HAS_LATER_TEXT.take().map(|(_, has_later_text)| has_later_text);
     // Drivers send these with a transaction's first query, and they read no table.
     if !matches!(body, b"BEGIN\0" | b"START TRANSACTION\0" | b"SET\0") {
-        expire_read_index();
+        record_statement_end();
     }
     if !needs_read_index() {
         return;
