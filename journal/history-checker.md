@@ -536,3 +536,13 @@ The same oracle then checked the program of the release archive, built from d557
 |The same seed again|6|280,120|4,910|28,960|7|
 
 The first overload run was reported as failed, because its injector read the title of a process that had exited. The injector was corrected for the second.
+
+## The check after the fixes of replicas
+
+Both runs used `--replicas 2 --namespaces` with all kinds of faults, TLS, and a test build of the changes of 3e67f3bd, on 4 cores of a machine at a load average of about 200.
+Neither had a violation. Later changes of the waits between pipelined statements were not part of that build.
+
+|Seed, flags|Minutes|Faults|Commits|Mean, peak a second|Reads of the replicas' endpoint|Branches read|Swaps|
+|---|---|---|---|---|---|---|---|
+|53, `--no-slots --writers 4 --data-mb 32`|14|129|39,008|49, 493|65,507|415|5|
+|54, `--standby --pg-recvlogical`|13|110|19,505|25, 227|60,740|504|4|
