@@ -9,6 +9,10 @@
 **Fix.** After the record at which another server continues the log, the startup process releases the locks of all XIDs that belong to no prepared
 transaction. Restarting the replica would have ended its sessions.
 
+**Failed attempt.** The first fix read `pg_subtrans` for XIDs that had no record yet, where a standby has not extended it. A model-run test
+crashed every replica's replay in that way. The fix now extends it first, as the next XID's record would.
+
 **Cost.** One lookup for each XID since the oldest prepared transaction, at each restart, swap or failover. Without one, nothing.
 
-**Tests.** `replica_releases_lock_of_crashed_transaction`.
+**Tests.** `replica_releases_lock_of_crashed_transaction`, `replica_keeps_only_prepared_locks_after_failover`,
+`replica_survives_crash_with_prepared_transaction_and_unlogged_xids`.

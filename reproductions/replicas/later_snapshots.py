@@ -162,6 +162,10 @@ def check_pipelined_read_leaves_a_lagging_replica(context):
     marker_path = create_shared_directory(context) / "marker"
     database, uri = start_database(context, 1, CREATE_COUNTER, CREATE_FUNCTIONS % marker_path)
     client = open_wire_client(context, uri, timeout_seconds=60)
+    # A function's first call prepares its plans, which would wait inside the first read.
+    marker_path.touch()
+    client.require_query(WAIT)
+    marker_path.unlink()
     client.send_messages(encode_statement(WAIT) + SYNC + encode_statement(READ) + SYNC)
     with commit_during_requests(context, database, uri, 1):
         marker_path.touch()

@@ -927,6 +927,7 @@ declare_postgres_interface! {
             relation: *mut RelationData, fork: ForkNumber, block: BlockNumber, mode: c_uint,
             strategy: *mut BufferAccessStrategyData
         ) -> c_int;
+        fn RecordKnownAssignedTransactionIds(xid: TransactionId);
         fn RecoveryInProgress() -> bool;
         fn RegisterResourceReleaseCallback(callback: ResourceReleaseCallback, argument: *mut c_void);
         fn RegisterSubXactCallback(callback: SubXactCallback, argument: *mut c_void);

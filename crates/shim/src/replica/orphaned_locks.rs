@@ -34,7 +34,7 @@ unsafe extern "C" fn replay_record(reader: *mut XLogReaderState) {
 
 /// Only prepared transactions outlast their server.
 unsafe fn release_orphaned_locks() {
-    // SAFETY: replay of a shutdown checkpoint makes the first two calls too. The second records each prepared subtransaction's
+    // SAFETY: replay of a shutdown checkpoint also scans and recovers the prepared transactions. That records each prepared subtransaction's
     // top-level XID as its parent, and `pg_subtrans` covers the XIDs from the oldest running one.
     unsafe {
         let (mut xids, mut xid_count) = (std::ptr::null_mut(), 0);
@@ -42,11 +42,14 @@ unsafe fn release_orphaned_locks() {
         if xid_count == 0 {
             return;
         }
+        let next_xid = sys::TransamVariables.byte_add(sys::NEXT_XID_OFFSET).cast::<u64>().read() as TransactionId;
+        // `pg_subtrans` ends at the last XID that has had a record. The new primary's first XID would extend it in this way.
+        let last_xid = Some(next_xid.wrapping_sub(1)).filter(|&xid| xid > sys::FrozenTransactionId);
+        sys::RecordKnownAssignedTransactionIds(last_xid.unwrap_or(TransactionId::MAX));
         sys::StandbyRecoverPreparedTransactions();
         let prepared_xids = std::slice::from_raw_parts_mut(xids, xid_count as usize);
         prepared_xids.sort_unstable();
         let is_prepared = |xid| prepared_xids.binary_search(&xid).is_ok();
-        let next_xid = sys::TransamVariables.byte_add(sys::NEXT_XID_OFFSET).cast::<u64>().read() as TransactionId;
         for xid in (0..next_xid.wrapping_sub(oldest_xid)).map(|offset| oldest_xid.wrapping_add(offset)) {
             if xid > sys::FrozenTransactionId && !is_prepared(xid) && !is_prepared(sys::SubTransGetParent(xid)) {
                 sys::StandbyReleaseLockTree(xid, 0, std::ptr::null_mut());
