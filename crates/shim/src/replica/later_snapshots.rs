@@ -156,10 +156,8 @@ pub unsafe fn finish_nested_statement(
 ) {
     let is_in_function = !read_global!(error_context_stack).is_null() && text != read_global!(debug_query_string);
     // SAFETY: the caller guarantees it.
-    if is_in_function
-        && needs_read_index()
-        && (destination == read_global!(None_Receiver) || unsafe { has_later_text(plan, text) })
-    {
+    let has_successor = || destination == read_global!(None_Receiver) || unsafe { has_later_text(plan, text) };
+    if is_in_function && needs_read_index() && has_successor() {
         prepare_snapshot();
     }
 }
