@@ -8,8 +8,8 @@
 **Cause.** Reads had no limit and no order. Those in the store's queue were hedged, timed out and were sent again.
 
 **Fix.** Each node has an adaptive limit for each endpoint, and orders the waiting reads: the database with the fewest running reads first, and background work
-at a quarter of one database's share. A refused read keeps its permit for 100 ms. With that alone, 513 requests still waited in the store, because
-each of a starting node's requests read the cluster's marker itself. They now share one read.
+at a quarter of one database's share. A refused read keeps its permit for 100 ms. A starting node's requests share one read of the cluster's marker.
+The small database then answered after 9 s, with at most 301 requests in the store's queue, abandoned ones included. With 503 it answered after 5 s, and 702 requests were refused for 707 served.
 
 |Option|Why not|
 |---|---|
