@@ -14,7 +14,9 @@
 |Require all recorded objects|Any lost object would stop all uploads after a restart|
 |Check at every replacement of the token|It lists three tables every 5 s|
 
+A model-run test of this fix found that it refused a bucket with only the second copy of a manifest. Either copy now counts.
+
 **Cost.** Three listings in etcd for each storage node and controller when a stopped cluster starts. If one of the last uploads is lost,
 nothing is uploaded until the operator stores that object, or an empty one. The log names it.
 
-**Test.** `copy_at_the_buckets_address_without_the_last_wal_is_refused`.
+**Tests.** `copy_at_the_buckets_address_without_the_last_wal_is_refused` and `stopped_cluster_starts_with_second_copy_of_its_last_manifest`.

@@ -133,6 +133,12 @@ async fn list_recorded_objects(metadata: &Metadata, min_revision: Revision) -> R
     Ok(paths)
 }
 
+/// A manifest is stored twice, and a shard opens either.
+async fn has_any_copy(objects: &dyn ObjectStore, path: &str) -> Result<bool> {
+    Ok(has_object(objects, path).await?
+        || (path.ends_with(".manifest") && has_object(objects, &format!("{path}-copy")).await?))
+}
+
 /// Requires the last object of each WAL archive, and each manifest, if etcd recorded it at `min_revision` or later.
 pub async fn require_recorded_objects(
     metadata: &Metadata,
@@ -140,7 +146,7 @@ pub async fn require_recorded_objects(
     min_revision: Revision,
 ) -> Result<()> {
     let checks = stream::iter(list_recorded_objects(metadata, min_revision).await?).map(|path| async move {
-        Ok::<_, Error>(Vec::from_iter((!has_object(objects, &path).await?).then_some(path)))
+        Ok::<_, Error>(Vec::from_iter((!has_any_copy(objects, &path).await?).then_some(path)))
     });
     let missing_paths = checks.buffer_unordered(MAX_CONCURRENT_CHECKS).try_concat().await?;
     if missing_paths.is_empty() {
