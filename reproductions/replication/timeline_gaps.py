@@ -1,4 +1,4 @@
-"""The timeline counter of a database without archive_mode."""
+"""Stock consumers beside the timelines that other branches have taken."""
 
 import signal
 import time
@@ -19,21 +19,23 @@ from reproductions.support.replication import assert_replica_follows, start_repl
 from reproductions.support.stock import StockServer
 
 BRANCH_COUNT = 5
+# With an archiver, all branches take their timelines from one counter.
+ARCHIVE_FLAGS = ("--set", "archive_mode=on", "--set", "archive_command=true")
 
 
 @define_case(timeout_seconds=150)
 def check_stock_replica_follows_swap_after_disconnection_between_history_files(context):
     """Test branches have taken timelines, so a stock replica fetches one history file for each after a swap.
 
-    Trigger: its connection breaks at the first requests for timelines 2 and 4. Control: it does not break.
+    Trigger: its connection breaks at the first requests for timelines 3 and 5. Control: it does not break.
     """
     cluster = context.start_cluster(*CLUSTER_FLAGS)
-    uri = cluster.create_database("shop")
+    uri = cluster.create_database("shop", *ARCHIVE_FLAGS)
     run_query(uri, "CREATE TABLE orders (id int)")
     proxy = Proxy("tcp", FIRST_PROXY_PORT, cluster.nodes["gateway-1"]["data_port"])
     context.callback(proxy.kill_process)
     if context.should_inject_fault:
-        proxy.set_rules({"action": "reset_once", "pattern": "TIMELINE_HISTORY [24]"})
+        proxy.set_rules({"action": "reset_once", "pattern": "TIMELINE_HISTORY [35]"})
     replica = start_replica(context, make_conninfo(uri, host="127.0.0.1", port=proxy.port, sslmode="disable"))
     for index in range(BRANCH_COUNT):
         cluster.require_command("branch", "create", f"shop/test-{index}", "--cache-size", "16MB")
@@ -76,7 +78,7 @@ def check_stock_servers_start_after_skipped_timelines(context):
     Trigger: the replica has fetched the first two history files before it starts. Control: it has none.
     """
     cluster = context.start_cluster(*CLUSTER_FLAGS)
-    uri = cluster.create_database("shop")
+    uri = cluster.create_database("shop", *ARCHIVE_FLAGS)
     run_query(uri, "CREATE TABLE orders (id int)")
     replica = start_replica(context, uri)
     replica.stop_server()
@@ -85,9 +87,9 @@ def check_stock_servers_start_after_skipped_timelines(context):
         run_query(cluster.get_uri(f"shop/test-{index}"), "SELECT 1")
     cluster.require_command("swap", "shop")
     run_query(uri, "INSERT INTO orders VALUES (1)")
-    for timeline in (2, 3) if context.should_inject_fault else ():
+    for timeline in (3, 4) if context.should_inject_fault else ():
         [(name, contents)] = run_query(uri, f"TIMELINE_HISTORY {timeline}", replication="true", client_encoding="UTF8")
         (replica.data_directory / "pg_wal" / name).write_text(contents)
     assert_replica_follows(replica.start_server(), uri)
-    backup = StockServer(context).copy_base_backup(uri, "--wal-method=fetch").start_server()
+    backup = StockServer(context).copy_base_backup(uri, "--wal-method=fetch").start_server(archive_mode="off")
     assert_equal("rows of the base backup", run_query(backup.uri, "TABLE orders"), [(1,)])

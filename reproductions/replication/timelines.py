@@ -76,7 +76,7 @@ def fail_over_to_replica(cluster):
 
 
 @define_case(timeout_seconds=200)
-def check_no_two_branches_write_on_one_timeline(context):
+def check_branches_leave_the_next_timelines_to_their_parent(context):
     """Without archive_mode, main has a swap and a failover to a read replica. A stock replica must follow it.
 
     Trigger: a new branch of main starts before each of them. Control: none does.
@@ -85,11 +85,11 @@ def check_no_two_branches_write_on_one_timeline(context):
     uri = cluster.create_database("shop")
     run_query(uri, "CREATE TABLE orders (id int)")
     stock_replica = start_replica(context, uri)
-    timelines = run_query(uri, GET_TIMELINE)
+    timelines, branch_timelines = run_query(uri, GET_TIMELINE), []
     for index in range(2):
         if context.should_inject_fault:
             cluster.require_command("branch", "create", f"shop/test-{index}", "--cache-size", "16MB")
-            timelines += run_query(cluster.get_uri(f"shop/test-{index}"), GET_TIMELINE)
+            branch_timelines += run_query(cluster.get_uri(f"shop/test-{index}"), GET_TIMELINE)
         if index == 0:
             cluster.require_command("swap", "shop")
         else:
@@ -97,4 +97,5 @@ def check_no_two_branches_write_on_one_timeline(context):
         timelines += wait_for_query(uri, GET_TIMELINE)
         run_query(uri, "INSERT INTO orders VALUES (1)")
         assert_replica_follows(stock_replica, uri)
-    assert_equal(f"distinct {timelines=}", len(set(timelines)), len(timelines))
+    assert_equal("timelines of main", timelines, [(1,), (2,), (3,)])
+    assert_true(set(timelines).isdisjoint(branch_timelines), f"main has one of {branch_timelines=}")

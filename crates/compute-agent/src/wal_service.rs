@@ -46,7 +46,7 @@ struct Handler {
     server: Arc<SharedServer>,
     directory: Arc<ServerDirectory>,
     archive_queue: ArchiveQueue,
-    /// The timeline on which the server writes. After a promotion, other branches may hold numbers since `origin`.
+    /// With an archiver, the timeline on which the server writes. After a promotion, other branches may hold numbers since `origin`.
     timeline: u32,
     has_archiver: bool,
     /// The local files that contain `origin.start_lsn`, and whose earlier bytes are real by now.
@@ -62,7 +62,7 @@ pub struct WalService {
 }
 
 impl WalService {
-    /// Call it before PostgreSQL starts. `timeline` is the one on which the server will write.
+    /// Call it before PostgreSQL starts. `timeline` is the one on which a server with an archiver will write.
     pub fn start(
         cluster: &ClusterClient,
         server: &Arc<SharedServer>,
@@ -157,7 +157,7 @@ impl Handler {
     /// A replica whose fetch is interrupted takes the last skipped number that it has as its target, and leaves it only for
     /// a timeline that names it. So the current timeline's history names every skipped number.
     fn build_streamed_history(&self, timeline: u32) -> Result<Option<Vec<u8>>> {
-        // A promoted read replica writes on a later timeline than `self.timeline`.
+        // A promotion without an archiver writes on a later timeline than `self.timeline`.
         if timeline >= self.timeline
             && !self.directory.has_file(&format_history_path(timeline.saturating_add(1)))?
             && let Some(contents) = self.directory.read_file_if_present(&format_history_path(timeline))?

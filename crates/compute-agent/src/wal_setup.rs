@@ -1,5 +1,6 @@
 //! What a starting server needs for its replication slots, its prepared transactions and its archiver.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use branchline_compute_shared::{SharedServer, SlotLog};
@@ -9,7 +10,7 @@ use branchline_page_protocol::{ClusterState, SmallFile, TIMELINE_HISTORY_PATH};
 use branchline_postgres_format::{ResourceManager, TimelineHistory, WalEncoder, switch_timeline};
 use branchline_types::{BranchId, LogPosition, Lsn, Result};
 
-use crate::archiving::{allocate_timeline, allocate_unarchived_timeline, configure_promotion};
+use crate::archiving::{allocate_timeline, configure_promotion};
 use crate::blocking::run_blocking;
 use crate::cluster_client::ClusterClient;
 use crate::directory::ServerDirectory;
@@ -20,8 +21,11 @@ use crate::settings::{AUTO_CONFIGURATION_PATH, Settings};
 use crate::slots::LoggedSlots;
 use crate::wal_service::{WalOrigin, WalService};
 
-/// Before 0.3.0, no record had the timelines that swaps began without an archiver, so those of lost WAL are skipped.
+/// Without an archiver, no record has the timelines that swaps began in lost WAL, so their numbers are skipped.
 const SKIPPED_TIMELINES_PER_INCARNATION: u32 = 64;
+/// Without an archiver, a branch begins this far above its parent's timeline, because a stock replica tells two histories apart
+/// only by their timelines. A shared counter would leave gaps in the parent's, at which recovery from `pg_receivewal` stops.
+const FORK_TIMELINE_OFFSETS: Range<u64> = 128..384;
 
 /// Returns the value that `ALTER SYSTEM`, or else the database's settings, give to the enum `name`.
 fn find_setting<'a>(settings: &'a Settings, state: &'a ClusterState, name: &str) -> Option<&'a str> {
@@ -63,7 +67,8 @@ pub async fn prepare_initial_wal(
         let timeline = if has_archiver(settings, state) {
             allocate_timeline(metadata, branch, &state.control, position.lsn, false).await?
         } else if is_fork(&metadata.get_required::<BranchRecord>(&branch).await?.value) {
-            allocate_unarchived_timeline(metadata, branch, state.control.checkpoint.timeline).await?
+            let Range { start, end } = FORK_TIMELINE_OFFSETS;
+            state.control.checkpoint.timeline + (start + branch.get_number() % (end - start)) as u32
         } else {
             return Ok(None);
         };
@@ -73,10 +78,7 @@ pub async fn prepare_initial_wal(
     metadata.wait_for_backup().await?;
     let timeline = match has_archiver(settings, state) {
         true => allocate_timeline(metadata, branch, &state.control, position.lsn, true).await?,
-        false => {
-            let skipped_count = incarnation.number * SKIPPED_TIMELINES_PER_INCARNATION - 1;
-            allocate_unarchived_timeline(metadata, branch, state.control.checkpoint.timeline + skipped_count).await?
-        }
+        false => state.control.checkpoint.timeline + incarnation.number * SKIPPED_TIMELINES_PER_INCARNATION,
     };
     let (wal, position) = begin_timeline(state, position, timeline)?.unwrap_or((Vec::new(), position));
     let slots = LoggedSlots::take_from(&mut state.files, branch);
@@ -108,7 +110,7 @@ pub struct WalSetup {
     slots: LoggedSlots,
     requirements: StateRequirements,
     origin: WalOrigin,
-    /// The timeline on which the server will write, unless it is a read replica.
+    /// With an archiver, the timeline on which the server will write.
     timeline: u32,
     has_archiver: bool,
     is_standby: bool,
@@ -131,18 +133,17 @@ impl WalSetup {
         Ok(Self { slots, requirements, origin, timeline, has_archiver, is_standby, settings: Vec::new() })
     }
 
-    /// Gives a standby an unused timeline for its promotion. It can then follow no other timeline.
+    /// Gives a standby with an archiver an unused timeline for its promotion. It can then follow no other timeline.
     pub async fn reserve_timeline(
         &mut self,
         metadata: &Metadata,
         branch: BranchId,
         state: &mut ClusterState,
     ) -> Result<()> {
-        self.timeline = match self.has_archiver {
-            true => allocate_timeline(metadata, branch, &state.control, self.origin.start_lsn, true).await?,
-            false => allocate_unarchived_timeline(metadata, branch, self.timeline).await?,
-        };
-        self.settings.push(configure_promotion(state, self.timeline));
+        if self.has_archiver {
+            self.timeline = allocate_timeline(metadata, branch, &state.control, self.origin.start_lsn, true).await?;
+            self.settings.push(configure_promotion(state, self.timeline));
+        }
         Ok(())
     }
 

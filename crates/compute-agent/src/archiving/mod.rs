@@ -30,9 +30,7 @@ pub use self::claim::has_archive_attempt;
 pub use self::command_processes::ArchiverProcess;
 use self::overlap::{OverlapMonitor, OverlapReporter};
 use self::schedule::{LogPart, Schedule};
-pub use self::timelines::{
-    allocate_timeline, allocate_unarchived_timeline, configure_promotion, format_history_path, reserve_replica_timeline,
-};
+pub use self::timelines::{allocate_timeline, configure_promotion, format_history_path};
 use crate::cluster_client::ClusterClient;
 use crate::directory::ServerDirectory;
 use crate::segment_reader::SegmentReader;

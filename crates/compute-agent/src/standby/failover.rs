@@ -20,7 +20,6 @@ use super::feed::{INTERRUPTED_DROP_SQL, WalTail};
 use super::promotion::end_recovery;
 use super::server::Standby;
 use crate::admin::query_json;
-use crate::archiving::reserve_replica_timeline;
 use crate::dependencies::check_server_collations;
 use crate::duties::RoutePolicy;
 use crate::owner_role::StartLoginCheck;
@@ -78,9 +77,6 @@ impl Standby {
                 return Err(Error::unavailable(format!("only a new server gets the current {}", setting.name)));
             }
             check_server_collations(records, branch, server, Some(end.lsn)).await?;
-            if self.kind != StandbyKind::Standing {
-                reserve_replica_timeline(&records.metadata, branch, &server.directory).await?;
-            }
             tracing::debug!(target: "swap_step", step = "failover_promotion");
             end_recovery(server, feed, &writer, &session, end, &mut stopwatch).await?;
             server.report_emptied_relations().await?;

@@ -63,14 +63,13 @@ pub struct ArchiverClaim {
     pub node: NodeName,
 }
 
-/// The timeline counter and the state of the user's archive, which all branches of a database share.
+/// The state of the user's archive, which all branches of a database share.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ArchivingRecord {
     pub database: DatabaseId,
     /// The highest timeline that a server has taken.
     pub last_timeline: u32,
-    /// Every history file up to this one is archived, pending or in `remaining_history_timelines`. It is 0 until a server
-    /// runs with `archive_mode`.
+    /// Every history file up to this one is archived, pending or in `remaining_history_timelines`.
     pub last_history_timeline: u32,
     #[serde(default)]
     pub remaining_history_timelines: Range<u32>,
@@ -92,7 +91,7 @@ impl ArchivingRecord {
         Self {
             database,
             last_timeline,
-            last_history_timeline: 0,
+            last_history_timeline: last_timeline,
             remaining_history_timelines: 0..0,
             pending_files: Vec::new(),
             lost_timelines: Vec::new(),
@@ -100,16 +99,8 @@ impl ArchivingRecord {
         }
     }
 
-    /// The archive needs no history file of the timelines before its first server.
-    pub fn begin_archive(&mut self) {
-        if self.last_history_timeline == 0 {
-            self.last_history_timeline = self.last_timeline;
-        }
-    }
-
     /// Call it on a record from a backup. Release 0.1.0 could pass one multiple without waiting, so two intervals are skipped.
     pub fn skip_lost_timelines(&mut self) {
-        self.begin_archive();
         let first_timeline = self.last_timeline + 1;
         self.last_timeline += 2 * Self::TIMELINES_PER_BACKUP;
         self.lost_timelines.push(first_timeline..=self.last_timeline);
