@@ -44,8 +44,14 @@ impl RoutePolicy {
             if endpoint.read_only_branches.contains(&branch) {
                 server.set_write_fence(endpoint.version, WriteFence::AllTransactions)?;
             } else if !endpoint.is_read_only && endpoint.branch == branch {
-                // The fence of an earlier move can still arrive.
-                server.set_write_fence(endpoint.version, WriteFence::None)?;
+                let transfer = endpoint.get_pending_transfer();
+                if transfer.is_some_and(|transfer| transfer.previous_read_only_branches.contains(&branch)) {
+                    // The return can still be reverted. As on a running server, `AllowWrites` ends the earlier version's fence.
+                    server.set_write_fence(endpoint.version - 1, WriteFence::AllTransactions)?;
+                } else {
+                    // The fence of an earlier move can still arrive.
+                    server.set_write_fence(endpoint.version, WriteFence::None)?;
+                }
             }
             grant_duties(server, endpoint)?;
         }
