@@ -99,3 +99,18 @@ def check_branches_leave_the_next_timelines_to_their_parent(context):
         assert_replica_follows(stock_replica, uri)
     assert_equal("timelines of main", timelines, [(1,), (2,), (3,)])
     assert_true(set(timelines).isdisjoint(branch_timelines), f"main has one of {branch_timelines=}")
+
+
+@define_case(timeout_seconds=400)
+def check_no_two_children_of_one_parent_share_a_timeline(context):
+    """A stock replica tells two histories apart only by their timelines. Trigger: archive_mode is off. Control: it is on."""
+    cluster = context.start_cluster(*CLUSTER_FLAGS)
+    archive_flags = ("--set", "archive_mode=on", "--set", "archive_command=true")
+    cluster.create_database("shop", *(() if context.should_inject_fault else archive_flags))
+    timelines = []
+    for index in range(80):
+        cluster.require_command("branch", "create", f"shop/test-{index}", "--cache-size", "16MB")
+        [(timeline,)] = run_query(cluster.get_uri(f"shop/test-{index}"), GET_TIMELINE)
+        assert_true(timeline not in timelines, f"two of {index + 1} branches have {timeline=}")
+        timelines.append(timeline)
+        cluster.require_command("branch", "delete", f"shop/test-{index}")

@@ -46,7 +46,7 @@ async fn refuse_incomplete_reads(
     });
     match members.find(|member| read_oids.contains(&member.oid)) {
         Some(Member { name, .. }) => Err(Error::refused(format!(
-            "an expression reads {name}, which is incomplete meanwhile, because it is unlogged or has a masked or a dropped column"
+            "an expression or a check reads {name}, which is incomplete meanwhile, because it is unlogged or has a masked or a dropped column"
         ))),
         None => Ok(()),
     }
