@@ -71,8 +71,8 @@ impl SessionRoute {
     }
 
     /// A pinned session stays on its server for as long as that serves its route.
-    pub fn set_pinned(&self, is_pinned: bool) {
-        self.update_member(|member| member.is_pinned = is_pinned);
+    pub fn set_pinned(&self, is_pinned: bool, needs_primary: bool) {
+        self.update_member(|member| (member.is_pinned, member.needs_primary) = (is_pinned, needs_primary));
     }
 
     pub fn describe_wait(&self) -> &'static str {

@@ -32,6 +32,8 @@ pub struct Member {
     pub arrival_time: Option<Instant>,
     /// A move would end the session.
     pub is_pinned: bool,
+    /// A replica would refuse its transactions. It stays on the primary, also after the endpoint has moved, and is no fallback.
+    pub needs_primary: bool,
     /// The session can import the snapshot of another such session, at any gateway.
     pub shares_snapshots: bool,
     /// Since when a request or a login has waited for a backend.
@@ -97,6 +99,10 @@ impl AssignmentPass<'_> {
             member.assignment = Some(location.clone());
             return;
         }
+        if member.needs_primary {
+            member.assignment = Some(Server::Primary(self.branch));
+            return;
+        }
         member.assignment.take_if(|server| match self.find_index(Some(server)) {
             Some(index) => !self.replicas[index].accepts_sessions,
             None => !is_primary(server) || member.avoids_primary,
@@ -115,10 +121,12 @@ impl AssignmentPass<'_> {
         }
         members
             .sort_by_key(|member| (member.assignment.is_some(), member.waiting_since.is_none(), member.waiting_since));
-        for member in members.iter_mut() {
+        let mut members: Vec<_> =
+            members.iter_mut().map(|member| &mut **member).filter(|member| !member.needs_primary).collect();
+        for member in &mut members {
             self.assign_replica(member, &mut loads, &mut returning_counts);
         }
-        self.assign_primary(members);
+        self.assign_primary(&mut members);
     }
 
     fn assign_replica(&mut self, member: &mut Member, loads: &mut [usize], returning_counts: &mut [usize]) {

@@ -37,7 +37,7 @@ impl Session<'_> {
             let is_reader = !target.is_replica && !self.relay.tracker.is_idle() && is_swapping();
             let is_unmovable = self.was_balancing_refused || state.blocking_reason.is_some() || state.is_listening();
             let needs_primary = !target.is_replica && self.has_serializable_default(state);
-            self.handle.route.set_pinned(is_reader || is_unmovable || needs_primary);
+            self.handle.route.set_pinned(is_reader || is_unmovable, needs_primary);
         }
     }
 
