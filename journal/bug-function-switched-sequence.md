@@ -11,10 +11,14 @@ only that one, and the column's earlier sequence issued committed IDs again. If 
 has gained a used sequence and lost another that is behind it. We rejected a refusal for every lost default beside a sequence without one: a `DROP TABLE` in an ORM's database would meet it.
 
 The first version hashed each column of a trigger's table, and read all hashes again for each sequence. An independent test with one trigger function on 4,000 tables
-made the move take 60 s instead of 11 s, or fail. The agent now merges one hash for each table. It also resolved a name only in the function's schema and in `public`, and now falls back to all schemas.
+made the move take 60 s instead of 11 s, or fail. The agent now merges one hash for each table. It also resolved a name only in the function's schema and in `public`.
+
+The second version fell back to all schemas. With 1,000 tenant schemas and one trigger function, that related every table to every sequence, and the move failed.
+The agent now also searches the function's `SET search_path`, and falls back only to a name that at most 8 schemas have.
 
 A sequence whose name a function computes, or that the application chooses, has no trace in the catalogs. It continues correctly itself, and is only listed.
 
 **Cost.** A new refusal, which `setval` ends, and a scan of the users' functions in each read of the sequences.
 
-**Tests.** `move_repeats_no_id_after_function_switches_to_older_sequence`, `move_repeats_no_id_after_switch_to_sequence_of_search_path`, and the optional `move_completes_with_row_version_trigger_on_many_tables`.
+**Tests.** `move_repeats_no_id_after_function_switches_to_older_sequence`, `move_repeats_no_id_after_switch_to_sequence_of_search_path`, `move_repeats_no_id_after_switch_to_sequence_that_shadows_public`,
+and the optional `move_completes_with_row_version_trigger_on_many_tables` and `move_completes_with_shared_trigger_function_of_many_tenants`.
