@@ -23,7 +23,8 @@ found three regressions, and the last one made us undo it:
 |Recovery from the WAL of `pg_receivewal` silently ended at the first swap|That program fetches no history file of a skipped number, and recovery stops its search at one|`recovery_from_wal_of_pg_receivewal_continues_after_swap`|
 
 An archiver's timelines have the same gaps. So `TIMELINE_HISTORY` of the current timeline now names every skipped number, as a timeline without WAL, which fixes the
-second row there too. The local file does not, because a WAL sender would name such a number as the next timeline. The third row remains with `archive_mode`.
+second row there too. The local file does not, because a WAL sender would name such a number as the next timeline. The third row remains with `archive_mode`,
+and this fix adds it at each move of `writes`, where the branch stayed on its timeline before. We kept the fix, because a replica's mixed pages cannot be repaired, while `recovery_target_timeline` reaches the later WAL.
 
 |Rejected|Reason|
 |---|---|

@@ -1,0 +1,41 @@
+"""Reports that call a function with the default volatility, which reads no table."""
+
+from reproductions.endpoints.replicas import CREATE_COUNTER, list_replicas
+from reproductions.harness import (
+    assert_equal,
+    define_case,
+    require_condition,
+    run_query,
+    run_statement,
+    start_thread,
+    try_statement,
+    wait_until,
+)
+from reproductions.replicas.answers import start_database
+from reproductions.support.nodes import pause_processes
+from reproductions.support.sessions import get_process_title
+
+ROW_COUNT = 1_000_000
+REPORT = f"SELECT count(format_amount(amount)) FROM generate_series(1, {ROW_COUNT}) AS amount"
+
+
+@define_case(timeout_seconds=120)
+def check_report_with_formatting_function_needs_no_replay(context):
+    """Replay stops during a report. Trigger: its function is VOLATILE, the default. Control: it is STABLE."""
+    volatility = "" if context.should_inject_fault else "STABLE"
+    create_function = f"""CREATE FUNCTION format_amount(amount int) RETURNS text {volatility} LANGUAGE plpgsql AS $$
+        BEGIN RETURN to_char(amount, '9999999'); END $$"""
+    database, uri = start_database(context, 1, CREATE_COUNTER, create_function)
+    processes = database.cluster.list_server_processes(list_replicas(database.cluster)[0])
+    startup_processes = [process for process in processes if "startup" in get_process_title(process)]
+    reader, writer = context.open_connection(uri), context.open_connection(database.writes_uri)
+    # The gateway repeats only a transaction's first request.
+    run_statement(reader, "BEGIN")
+    run_statement(reader, "SELECT format_amount(1)")
+    result = start_thread(try_statement, reader, REPORT)
+    count_reports = f"SELECT count(*) FROM pg_stat_activity WHERE query = '{REPORT}'"
+    require_condition(wait_until(lambda: run_query(uri, count_reports) == [(1,)], 30), "the report has not started")
+    with pause_processes(startup_processes):
+        run_statement(writer, "UPDATE counter SET value = 1")
+        require_condition(not result.done(), f"the report of {ROW_COUNT=} rows ended before replay stopped")
+        assert_equal("result of the report", result.result(60), [(ROW_COUNT,)])
