@@ -72,7 +72,7 @@ pub async fn read_object(
     };
     if context.has_server_error.load(Ordering::Relaxed) {
         if confirm_damage(objects, path, range).await.is_some() {
-            return Err(Error::corruption(format!("the object store reads other objects, but not {path}: {error}")));
+            return Err(Error::create_for_unreadable_object(path, error));
         }
     // A range beyond the end of a truncated object fails with no distinct error, and must not look transient.
     } else if let (object_store::Error::Generic { .. }, Some(range)) = (&error, range)

@@ -137,7 +137,12 @@ impl AttachedShard {
         let _guard = repair_lock.lock().await;
         let mut result = Ok(());
         for damage in branch.find_damage().await? {
-            match self.repair_run(branch, &damage).await.add_context(|| &damage.error) {
+            // An unreadable input can return, so it must not end the `RepairRecord`, which keeps the other inputs.
+            let outcome = self.repair_run(branch, &damage).await.map_err(|error| match error.is_unreadable_object() {
+                true => Error::unavailable(error.message),
+                false => error,
+            });
+            match outcome.add_context(|| &damage.error) {
                 Ok(()) => {
                     self.node.metrics.repaired_runs.inc();
                     let (shard, error) = (self.get_record().id, damage.error);

@@ -32,6 +32,9 @@ pub struct Error {
     pub message: String,
 }
 
+/// Marks the message, because earlier releases cannot decode another `ErrorKind`.
+const UNREADABLE_OBJECT_TEXT: &str = "the object store reads other objects, but not";
+
 macro_rules! define_constructors {
     ($($function:ident => $kind:ident),*) => {
         $(pub fn $function(message: impl Display) -> Self {
@@ -48,6 +51,15 @@ impl Error {
 
     pub fn is_retryable(&self) -> bool {
         self.kind == ErrorKind::Unavailable
+    }
+
+    /// Damage that is inferred from server errors. Unlike a missing object or a wrong checksum, it can end by itself.
+    pub fn create_for_unreadable_object(path: impl Display, cause: impl Display) -> Self {
+        Self::corruption(format!("{UNREADABLE_OBJECT_TEXT} {path}: {cause}"))
+    }
+
+    pub fn is_unreadable_object(&self) -> bool {
+        self.kind == ErrorKind::Corruption && self.message.contains(UNREADABLE_OBJECT_TEXT)
     }
 
     /// Prefixes the message and keeps the kind.
