@@ -5,15 +5,13 @@
 //! object store cannot delay a restore. The controller's own log gets each entry too.
 
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use branchline_types::{Error, Result};
 use futures::{StreamExt, TryStreamExt};
 use object_store::path::Path;
 use object_store::{ObjectMeta, ObjectStoreExt};
-use tokio::sync::{Mutex, Semaphore, oneshot};
+use tokio::sync::oneshot;
 use tokio::time::timeout;
 
 use crate::api::{AuditEntry, AuditQuery};
@@ -21,10 +19,6 @@ use crate::controller::{Controller, retry_until_timeout};
 
 const PREFIX: &str = "audit/v1";
 const WRITE_TIMEOUT: Duration = Duration::from_secs(300);
-const MAX_CONCURRENT_WRITES: usize = 64;
-/// After an upload that has taken this long, each counts as `SLOW_WRITE_WEIGHT` until one is faster.
-const SLOW_WRITE_DURATION: Duration = Duration::from_secs(1);
-const SLOW_WRITE_WEIGHT: u32 = 32;
 const MAX_LISTED_ENTRIES: usize = 10_000;
 const MAX_CONCURRENT_READS: usize = 64;
 const MAX_PARAMETER_BYTES: usize = 1000;
@@ -43,37 +37,6 @@ pub fn extract_parameters(body: &[u8]) -> serde_json::Map<String, serde_json::Va
     fields
         .retain(|name, value| is_recorded(name) && !value.is_null() && value.to_string().len() <= MAX_PARAMETER_BYTES);
     fields
-}
-
-/// Bounds the concurrent uploads of entries. The backlog of an outage would otherwise overload the store at its return.
-pub struct AuditUploads {
-    permits: Semaphore,
-    /// Held by the next upload, so that it reads `is_store_slow` just before its admission.
-    admission_lock: Mutex<()>,
-    is_store_slow: AtomicBool,
-}
-
-impl Default for AuditUploads {
-    fn default() -> Self {
-        let (admission_lock, is_store_slow) = Default::default();
-        Self { permits: Semaphore::new(MAX_CONCURRENT_WRITES), admission_lock, is_store_slow }
-    }
-}
-
-impl AuditUploads {
-    async fn run_upload<T>(&self, upload: impl Future<Output = T>) -> T {
-        let _permits = {
-            let _guard = self.admission_lock.lock().await;
-            self.permits.acquire_many(if self.is_store_slow.load(Relaxed) { SLOW_WRITE_WEIGHT } else { 1 }).await
-        };
-        let mut upload = std::pin::pin!(upload);
-        let result = timeout(SLOW_WRITE_DURATION, &mut upload).await;
-        self.is_store_slow.store(result.is_err(), Relaxed);
-        match result {
-            Ok(output) => output,
-            Err(_) => upload.await,
-        }
-    }
 }
 
 fn log_entry(entry: &AuditEntry) -> String {

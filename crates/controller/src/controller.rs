@@ -17,7 +17,7 @@ use tokio::time::{Interval, MissedTickBehavior};
 
 use crate::Config;
 use crate::api::SwapSummary;
-use crate::audit::AuditUploads;
+use crate::audit_uploads::AuditUploads;
 use crate::clock::ClusterClock;
 use crate::liveness::{Liveness, NodeEvidence, Observations, decide_liveness};
 use crate::operation_records::OperationRecord;

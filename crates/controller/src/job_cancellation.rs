@@ -8,8 +8,9 @@ use branchline_metadata::records::{ComputeRecord, ComputeState, DatabaseRecord, 
 use branchline_types::{Error, ErrorKind, Result};
 
 use crate::controller::Controller;
-use crate::jobs::{delete_snapshots, find_job_branch, get_job_id};
+use crate::jobs::{delete_snapshots, find_job_branch};
 use crate::operation_records::OperationRecord;
+use crate::operation_records::get_job_id;
 use crate::request::RequestId;
 
 const CALL_TIMEOUT: Duration = Duration::from_secs(10);

@@ -3,9 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use branchline_jobs::{
-    GetJobProgress, JOB_ID_LENGTH, JobStatus, JobTask, ReadJobOutput, RunJob, SnapshotId, format_snapshot_prefix,
-};
+use branchline_jobs::{GetJobProgress, JobStatus, JobTask, ReadJobOutput, RunJob, SnapshotId, format_snapshot_prefix};
 use branchline_metadata::Transaction;
 use branchline_metadata::records::{BranchNameRecord, BranchRecord, ComputeRecord, DatabaseRecord, Masking};
 use branchline_types::{BranchId, ComputeId, Error, Lsn, NodeName, Result};
@@ -16,7 +14,7 @@ use tokio::time::{Instant, sleep};
 
 use crate::api::{CreateBranch, Job, JobOutput, JobOutputPage, Target};
 use crate::controller::Controller;
-use crate::operation_records::OperationRecord;
+use crate::operation_records::{OperationRecord, get_job_id};
 use crate::placement::Priority;
 use crate::request::RequestId;
 use crate::sources::ResolvedSource;
@@ -33,10 +31,6 @@ const MAX_RESTART_COUNT: u32 = 20;
 const SNAPSHOT_TTL_SECONDS: u64 = 2 * 86_400;
 const BRANCH_STEP: &str = "branch";
 const START_STEP: &str = "start";
-
-pub fn get_job_id(request_id: &str) -> String {
-    request_id.chars().take(JOB_ID_LENGTH).collect()
-}
 
 /// Resolves `name` once for the whole request, so that a restarted job stays on the branch that `caller` was allowed.
 pub async fn resolve_branch(
@@ -91,17 +85,6 @@ pub async fn has_started(controller: &Controller, request: &RequestId) -> Result
 
 pub fn report_restart(error: Error) -> Error {
     error.report_change("an interrupted attempt of the job may have committed changes")
-}
-
-/// Tells whether `branch` is a snapshot of a running job, which opens sessions only on its own host.
-pub fn is_snapshot(controller: &Controller, branch: &BranchRecord) -> bool {
-    if branch.owner.is_some() || !branchline_jobs::is_snapshot_name(&branch.name) {
-        return false;
-    }
-    let operations = controller.operations.list_records(&branch.id.get_database());
-    let mut jobs =
-        operations.iter().filter(|record| record.outcome.is_none()).map(|record| get_job_id(&record.request_id));
-    jobs.any(|job| branch.name.starts_with(&format_snapshot_prefix(&job)))
 }
 
 pub async fn delete_snapshot(

@@ -20,6 +20,7 @@
 mod access_rules;
 pub mod api;
 mod audit;
+mod audit_uploads;
 mod branches;
 mod clock;
 mod computes;

@@ -11,7 +11,6 @@ use branchline_types::{BranchId, DatabaseId, Error, NodeName, Result};
 
 use crate::api::{BRANCH_ID_SEPARATOR, NAME_RULE, WRITES_BRANCH};
 use crate::controller::Controller;
-use crate::reassigned_names::format_name_with_id;
 
 const MAX_NAME_BYTES: usize = 63;
 /// How long after its commit deadline requests wait for a move.
@@ -191,4 +190,8 @@ pub async fn select_databases(controller: &Controller, name: Option<&str>) -> Re
     };
     databases.retain(|database| database.is_ready && database.deleted_at.is_none());
     Ok(databases.into_iter().map(|database| (database.id, database.value.name)).collect())
+}
+
+pub fn format_name_with_id(branch: &BranchRecord) -> String {
+    format!("{}{BRANCH_ID_SEPARATOR}{:016x}", branch.name, branch.id.get_number())
 }

@@ -110,3 +110,7 @@ pub fn list_runnable(mut records: Vec<Arc<Versioned<OperationRecord>>>) -> Vec<A
     });
     records
 }
+
+pub fn get_job_id(request_id: &str) -> String {
+    request_id.chars().take(branchline_jobs::JOB_ID_LENGTH).collect()
+}

@@ -7,8 +7,9 @@ use branchline_metadata::records::{BranchRecord, DatabaseRecord};
 use branchline_metadata::{Transaction, Versioned};
 use branchline_types::{BranchId, Error, ErrorKind, ForkPoint, Lsn, Result};
 
-use crate::api::{BRANCH_ID_SEPARATOR, Target};
+use crate::api::Target;
 use crate::controller::Controller;
+use crate::names::format_name_with_id;
 use crate::targets;
 
 /// A target that can differ on more predecessors is refused without a comparison.
@@ -162,10 +163,6 @@ pub fn has_had_writes(controller: &Controller, branch: BranchId) -> bool {
 pub fn has_ambiguous_name(controller: &Controller, branch: &BranchRecord) -> bool {
     let is_namesake = |other: &Arc<Versioned<BranchRecord>>| other.id != branch.id && other.name == branch.name;
     branch.deleted_at.is_some() && controller.branches.list_records(&branch.id.get_database()).iter().any(is_namesake)
-}
-
-pub fn format_name_with_id(branch: &BranchRecord) -> String {
-    format!("{}{BRANCH_ID_SEPARATOR}{:016x}", branch.name, branch.id.get_number())
 }
 
 /// Returns a name that selects the history of `branch`, which is live or has had `writes`.

@@ -154,7 +154,7 @@ pub async fn find_branch_with_history(
     let production = Production::load_without_waiting(controller, database).await?;
     let mut branches =
         production.load_branches(&production.history.list_branches_since(production.oldest_time)).await?;
-    branches.retain(|branch| branch.name == name || reassigned_names::format_name_with_id(branch) == name);
+    branches.retain(|branch| branch.name == name || names::format_name_with_id(branch) == name);
     if let Ok([branch]) = <[_; 1]>::try_from(branches) { Ok(branch) } else { Err(error) }
 }
 

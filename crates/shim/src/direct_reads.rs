@@ -9,13 +9,10 @@
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeSet;
 
-use crate::interception::{Call, Interception, define_interceptions};
-use crate::lease::check_snapshot_lease;
 use crate::postgres::read_global;
 use crate::postgres::sys::{self, Oid};
 use crate::release::{refuse_statement, refuses_new_snapshots};
 use crate::route::is_read_only_endpoint;
-use crate::server::find_server;
 
 /// The volatile built-in functions that are known to read no data. Every other one is refused.
 const PERMITTED_FUNCTIONS: &[Oid] = &[
@@ -34,12 +31,6 @@ const PERMITTED_FUNCTIONS: &[Oid] = &[
     sys::F_UUIDV4,
     sys::F_UUIDV7_,
 ];
-
-pub static IMPORTS: &[Interception] = define_interceptions! {
-    take_snapshot => [GetTransactionSnapshot],
-    pop_snapshot => [PopActiveSnapshot],
-    initialize_simple_expression => [ExecInitExprWithParams],
-};
 
 thread_local! {
     /// The functions of the transaction's simple expressions, until `HAS_STALE_SNAPSHOT` makes their kind matter.
@@ -85,40 +76,21 @@ fn is_in_expression() -> bool {
     EXPRESSION_CONTEXTS.try_with(|contexts| contexts.borrow().contains(&get_error_context())).unwrap_or(false)
 }
 
-fn enter_expression() {
+pub fn enter_expression() {
     if is_read_only_endpoint() && get_error_context() != 0 && !is_in_expression() {
         _ = EXPRESSION_CONTEXTS.try_with(|contexts| contexts.borrow_mut().push(get_error_context()));
     }
 }
 
-fn leave_expression() {
+pub fn leave_expression() {
     _ = EXPRESSION_CONTEXTS.try_with(|contexts| contexts.borrow_mut().retain(|&found| found != get_error_context()));
 }
 
-fn take_snapshot(call: Call) -> usize {
-    crate::replica::later_snapshots::prepare_snapshot();
-    let snapshot = call.run_original();
-    if find_server().is_some() {
-        check_snapshot_lease();
-        if refuses_new_snapshots() {
-            HAS_STALE_SNAPSHOT.set(true);
-            check_functions();
-        }
+pub fn check_new_snapshot() {
+    if refuses_new_snapshots() {
+        HAS_STALE_SNAPSHOT.set(true);
+        check_functions();
     }
-    enter_expression();
-    snapshot
-}
-
-fn pop_snapshot(call: Call) -> usize {
-    leave_expression();
-    call.run_original()
-}
-
-fn initialize_simple_expression(call: Call) -> usize {
-    enter_expression();
-    let result = call.run_original();
-    leave_expression();
-    result
 }
 
 /// Runs when an expression with `function` is initialized, which a transaction may do only once.

@@ -18,10 +18,10 @@ use crate::release::{self, catalog_changes, large_objects};
 use crate::server::find_server;
 use crate::{
     advisory_locks, allowed_extensions, bulk_writes, commit, commit_exposure, database_copy, dependency_changes,
-    direct_reads, early_release, error_reports, explicit_flush, exported_snapshots, history, index_prefetch,
-    init_forks, login_origin, outcome, pipeline, read_only, replica, replication_commands, replies, reply_filter,
+    early_release, error_reports, explicit_flush, exported_snapshots, history, index_prefetch, init_forks,
+    login_origin, outcome, pipeline, read_only, replica, replication_commands, replies, reply_filter,
     restore_confinement, restrictions, reversal_markers, route, scheduled_jobs, sequences, session_state, setval,
-    slots, statement_start, tasks, time_barrier, token_confinement,
+    slots, snapshot_calls, statement_start, tasks, time_barrier, token_confinement,
 };
 
 /// The hooks of the preloaded libraries.
@@ -43,7 +43,7 @@ pub static LIBRARY_IMPORTS: [&[Interception]; 7] = [
     commit::IMPORTS,
     scheduled_jobs::IMPORTS,
     read_only::IMPORTS,
-    direct_reads::IMPORTS,
+    snapshot_calls::IMPORTS,
     crate::statement_statistics::IMPORTS,
 ];
 

@@ -5,21 +5,16 @@
 
 #![allow(unsafe_code)]
 
-use std::collections::BTreeMap;
 use std::ffi::{c_char, c_int, c_void};
-use std::sync::Mutex;
 
 use branchline_compute_shared::Duty;
 
 use crate::errors::{FEATURE_NOT_SUPPORTED, raise_error};
+use crate::outbound_sockets::OUTBOUND_SOCKETS;
 use crate::postgres::{borrow_text, sys};
 use crate::server::get_server;
 
 type ConnectFunction = unsafe extern "C" fn(*const *const c_char, *const *const c_char, c_int) -> *mut c_void;
-
-/// The inode of each socket that this process created without a permit, by descriptor. An entry outlives its socket, so
-/// only the inode tells whether the descriptor still refers to it.
-static OUTBOUND_SOCKETS: Mutex<BTreeMap<c_int, u64>> = Mutex::new(BTreeMap::new());
 
 fn find_socket_inode(descriptor: c_int) -> Option<u64> {
     // SAFETY: the structure consists of integers, and outlives the call.
@@ -28,10 +23,6 @@ fn find_socket_inode(descriptor: c_int) -> Option<u64> {
         let is_open = libc::syscall(libc::SYS_fstat, descriptor, &mut status) == 0;
         (is_open && status.st_mode & libc::S_IFMT == libc::S_IFSOCK).then_some(status.st_ino)
     }
-}
-
-pub fn has_created_socket() -> bool {
-    !OUTBOUND_SOCKETS.lock().expect("a panic aborts").is_empty()
 }
 
 /// Runs before each statement. The descriptors stay open for their owners, which see a lost connection.

@@ -95,7 +95,7 @@ fn is_repeatable_conflict(body: &[u8]) -> bool {
     (is_shim_conflict || matches!(routine, b"ProcessRecoveryConflictInterrupt" | b"CheckRecoveryConflictDeadlock"))
         && find_server().is_some_and(|server| server.is_replica())
         && began_movable()
-        && !crate::outbound::has_created_socket()
+        && !crate::outbound_sockets::has_created_socket()
         && body.len() <= MAX_MARKED_BYTES
 }
 

@@ -9,14 +9,11 @@ use std::sync::OnceLock;
 use branchline_session_protocol::ErrorMark;
 
 use crate::errors::{amend_unlogged_io_error, has_field, is_raised_by_shim};
-use crate::postgres::sys::{self, PQcommMethods};
+use crate::postgres::sys;
+use crate::protocol_messages::{ERROR_RESPONSE, NOTICE_RESPONSE, READY_FOR_QUERY, replace_put_message};
 use crate::replica::later_snapshots;
 use crate::{partial_requests, replies};
 
-pub const ERROR_RESPONSE: u8 = b'E';
-pub const READY_FOR_QUERY: u8 = b'Z';
-pub const NOTICE_RESPONSE: u8 = b'N';
-pub const COMMAND_COMPLETE: u8 = b'C';
 /// `DataRow`, `CopyData`, `CommandComplete`, `PortalSuspended`, `FunctionCallResponse`, `RowDescription`,
 /// `ParameterDescription` and `NoData`.
 const RESULT_TAGS: &[u8] = b"DdCsVTtn";
@@ -59,17 +56,4 @@ fn amend_error(body: &[u8]) -> Option<Vec<u8>> {
     let may_depend_on_catalogs = has_field(body, b"VERROR") && !has_field(body, b"C57014") && !is_raised_by_shim(body);
     let replacement = amend_unlogged_io_error(body).or_else(|| may_depend_on_catalogs.then(replies::replace_error)?);
     partial_requests::amend_error(replacement.as_deref().unwrap_or(body)).or(replacement)
-}
-
-/// Makes `method` send this process's protocol messages, and returns the previous one.
-pub fn replace_put_message(method: sys::PutMessageMethod) -> sys::PutMessageMethod {
-    type Methods = [usize; sys::PROTOCOL_METHODS_SIZE / size_of::<usize>()];
-    // SAFETY: the structure consists of function pointers, and its copy lives as long as the process.
-    unsafe {
-        let methods = Box::into_raw(Box::new(sys::PqCommMethods.cast::<Methods>().read())).cast();
-        let previous_method = PQcommMethods::putmessage.read_value(methods);
-        PQcommMethods::putmessage.write_value(methods, method);
-        sys::PqCommMethods = methods;
-        previous_method
-    }
 }

@@ -84,7 +84,7 @@ pub async fn build_version(
         name,
         definition: apply_settings(current.as_ref().map(|current| &current.definition), settings.clone()),
         previous_version: current.as_ref().map(|current| current.branch),
-        job: jobs::get_job_id(&request.id),
+        job: crate::operation_records::get_job_id(&request.id),
     };
     let mut result = builder.run_attempt().await;
     for failure_count in 1..MAX_ATTEMPT_COUNT {

@@ -446,7 +446,7 @@ export_functions! {
             let bytes = slice::from_raw_parts(buffer.cast(), count);
             convert_result(early_release::send_when_durable(socket, bytes, send_to_client).map_err(Into::into))
         } else {
-            if crate::outbound::has_created_socket() {
+            if crate::outbound_sockets::has_created_socket() {
                 expire_read_index();
             }
             crate::outbound::shut_down_if_revoked(socket);

@@ -24,7 +24,7 @@ use crate::interception::builtins::intercept_builtins;
 use crate::interception::{Call, Interception, define_checks};
 use crate::postgres::sys::{self, Oid, PlannedStmt};
 use crate::postgres::{borrow_text, has_fixed_snapshot, read_global};
-use crate::reply_filter::{COMMAND_COMPLETE, READY_FOR_QUERY};
+use crate::protocol_messages::{COMMAND_COMPLETE, READY_FOR_QUERY};
 use crate::server::get_server;
 
 const BIND_COMPLETE: u8 = b'2';
@@ -36,7 +36,7 @@ const SYNC_MESSAGE_BYTES: i64 = 5;
 static BUILTINS: &[Interception] =
     define_checks!(observe_clock => [clock_timestamp, timeofday, uuidv7, uuidv7_interval]);
 
-/// `direct_reads` has `GetTransactionSnapshot`.
+/// `snapshot_calls` has `GetTransactionSnapshot`.
 pub static IMPORTS: &[Interception] = define_checks! {
     prepare_library_call => [
         GetLatestSnapshot, SPI_cursor_open, SPI_cursor_open_with_args, SPI_cursor_open_with_paramlist,

@@ -24,7 +24,7 @@ thread_local!(static SLOT_INDEX: Cell<Option<usize>> = const { Cell::new(None) }
 pub fn watch_client(epoll: c_int, timeout_millis: c_int) -> c_int {
     if timeout_millis == 0
         || read_global!(ActivePortal).is_null()
-        || !crate::outbound::has_created_socket()
+        || !crate::outbound_sockets::has_created_socket()
         || find_server().and(find_client_socket()).is_none()
         || is_extension_process()
         || rustix::thread::gettid() != getpid()

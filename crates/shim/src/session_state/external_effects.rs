@@ -13,7 +13,7 @@ use super::output;
 use crate::errors::has_field;
 use crate::postgres::sys::{self, PQcommMethods};
 use crate::postgres::{find_client_socket, read_global};
-use crate::reply_filter::NOTICE_RESPONSE;
+use crate::protocol_messages::NOTICE_RESPONSE;
 use crate::server::get_server;
 
 const DELIVERY_TIMEOUT: Duration = Duration::from_secs(10);

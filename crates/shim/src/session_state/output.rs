@@ -16,7 +16,9 @@ use crate::errors::{ADMIN_SHUTDOWN, SERIALIZATION_FAILURE, has_field, raise_erro
 use crate::outcome;
 use crate::postgres::read_global;
 use crate::postgres::sys::{self, PQcommMethods};
-use crate::reply_filter::{COMMAND_COMPLETE, ERROR_RESPONSE, NOTICE_RESPONSE, READY_FOR_QUERY, replace_put_message};
+use crate::protocol_messages::{
+    COMMAND_COMPLETE, ERROR_RESPONSE, NOTICE_RESPONSE, READY_FOR_QUERY, replace_put_message,
+};
 
 const PARSE_COMPLETE: u8 = b'1';
 const CLOSE_COMPLETE: u8 = b'3';
