@@ -60,3 +60,21 @@ def check_move_repeats_no_id_after_switch_to_sequence_that_shadows_public(contex
     shop.run_writes(assign_id.format("new_ids"))
     last_issued_id = shop.insert_orders(100)
     return shop.assert_next_id_is_new(shop.move_writes("before"), last_issued_id)
+
+
+@define_case(timeout_seconds=120)
+def check_move_repeats_no_id_after_tenant_switches_sequence_by_computed_name(context):
+    """Trigger: after the fork, the function takes its IDs from another sequence. Control: it keeps its sequence."""
+    assign_id = """CREATE OR REPLACE FUNCTION assign_id() RETURNS trigger LANGUAGE plpgsql
+        AS $$ BEGIN NEW.id = nextval(TG_TABLE_SCHEMA || '.{}'); RETURN NEW; END $$"""
+    shop = start_shop(
+        context,
+        "CREATE SEQUENCE old_ids; CREATE SEQUENCE new_ids START 101; CREATE TABLE orders (id bigint, total int)",
+        assign_id.format("old_ids"),
+        "CREATE TRIGGER assignment BEFORE INSERT ON orders FOR EACH ROW EXECUTE FUNCTION assign_id()",
+    )
+    shop.insert_orders(100)
+    shop.cluster.require_command("branch", "create", "shop/before")
+    shop.run_writes(assign_id.format("new_ids" if context.should_inject_fault else "old_ids"))
+    last_issued_id = shop.insert_orders(100)
+    return shop.assert_next_id_is_new(shop.move_writes("before"), last_issued_id)

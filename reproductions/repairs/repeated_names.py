@@ -20,6 +20,21 @@ def check_copy_with_same_name_in_other_schema_is_restored(context):
 
 
 @define_case(timeout_seconds=120)
+def check_copy_keeps_indexes_whose_names_differ_only_by_prefix_of_table(context):
+    """Trigger: the indexes are orders_by_total and by_total. Control: the second is by_amount."""
+    name = "by_total" if context.should_inject_fault else "by_amount"
+    shop = start_shop(
+        context,
+        CREATE_ORDERS,
+        f"CREATE INDEX orders_by_total ON orders (total); CREATE INDEX {name} ON orders (total, id)",
+    )
+    result = restore_table(shop, commit_mistake(context, shop, "DROP TABLE orders"), "--as", "old_orders")
+    assert_true(result.exit_code == 0, f"table restore --as old_orders: {result}")
+    query = "SELECT count(*) FROM pg_indexes WHERE tablename = 'old_orders' AND indexname LIKE 'old_orders%'"
+    assert_equal("index count", shop.run_writes(query), [(3,)])
+
+
+@define_case(timeout_seconds=120)
 def check_truncation_whose_reversal_was_reverted_is_not_reported_as_reverted(context):
     """Trigger: the mistake is a TRUNCATE. Control: a DELETE, whose second reversal exits with 3."""
     shop = start_shop(context, "CREATE TABLE orders AS SELECT generate_series(1, 100) AS id")

@@ -22,6 +22,8 @@ const HIDE_DEFAULT_PRIVILEGES: &str =
     "UPDATE pg_default_acl SET defaclrole = 0 WHERE defaclrole = quote_ident(user)::regrole";
 const RESTORE_DEFAULT_PRIVILEGES: &str =
     "UPDATE pg_default_acl SET defaclrole = quote_ident(user)::regrole WHERE defaclrole = 0";
+/// Concurrent publications do not see each other's tables, so both would omit an object that needs a table of each.
+const LOCK_PUBLICATION: &str = "SELECT pg_advisory_xact_lock(hashtextextended('branchline table restore', 0))";
 
 /// The result of a restore. It commits with the rows, as the comment of the first table's row type, which `pg_dump` omits.
 #[derive(Debug, Default, Serialize, Deserialize)]
@@ -210,6 +212,7 @@ async fn restore_trigger_states(session: &Session, plan: &Plan) -> SqlResult<()>
 
 /// Adds the tables' remaining objects, and gives the tables their names. It scans no table to check a foreign key.
 pub async fn publish_tables(session: &Session, plan: &Plan, timeout_millis: u32) -> SqlResult<Marker> {
+    session.execute_statements(LOCK_PUBLICATION).await?;
     let (names, modes): (Vec<_>, Vec<_>) = plan.locks.iter().cloned().unzip();
     let query = "SELECT json_build_array(name, mode)::text FROM unnest($1, $2) locks (name, mode)
         JOIN pg_class ON oid = to_regclass(name) WHERE relkind IN ('r', 'p')";
