@@ -15,7 +15,7 @@ use super::server::Standby;
 use crate::blocking::run_blocking;
 use crate::handover::ServerHandover;
 use crate::primary::Primary;
-use crate::processes::{is_runnable, list_child_pids, read_process_file};
+use crate::processes::{is_stopped, list_child_pids, read_process_file};
 use crate::records::Records;
 use crate::role::Assignment;
 use crate::server::Server;
@@ -58,15 +58,16 @@ impl Standby {
     }
 }
 
+/// A wait for a core, a disk or storage is no hang. The old server's restart would need them too, and empties unlogged relations.
 async fn wait_for_promotion_timeout(postmaster_pid: u32) -> Error {
     let is_startup_process =
         |pid: &u32| read_process_file(*pid, "cmdline").split([' ', '\0']).any(|word| word == "startup");
-    let (start_time, mut idle_duration) = (Instant::now(), Duration::ZERO);
-    while idle_duration < PROMOTION_TIMEOUT && start_time.elapsed() < BUSY_PROMOTION_TIMEOUT {
+    let (start_time, mut stopped_duration) = (Instant::now(), Duration::ZERO);
+    while stopped_duration < PROMOTION_TIMEOUT && start_time.elapsed() < BUSY_PROMOTION_TIMEOUT {
         sleep(POLL_INTERVAL).await;
         let startup_pid = list_child_pids(postmaster_pid).into_iter().find(is_startup_process);
-        if !is_runnable(postmaster_pid) && !startup_pid.is_some_and(is_runnable) {
-            idle_duration += POLL_INTERVAL;
+        if startup_pid.is_some_and(is_stopped) {
+            stopped_duration += POLL_INTERVAL;
         }
     }
     Error::unavailable(format!("the promotion took over {:.1?}", start_time.elapsed()))
@@ -98,7 +99,7 @@ pub(super) async fn end_recovery(
     run_blocking(move || shared.wait_for_end_of_recovery(|| false)).await?;
     stopwatch.finish_phase("recovery_end");
     let shared = server.shared.clone();
-    run_blocking(move || shared.wait_for_lease(PROMOTION_TIMEOUT, || false)).await?;
+    run_blocking(move || shared.wait_for_lease(BUSY_PROMOTION_TIMEOUT, || false)).await?;
     stopwatch.finish_phase("lease");
     Ok(())
 }

@@ -10,9 +10,10 @@ pub const CALL_TIMEOUT: Duration = Duration::from_secs(2);
 pub const PREPARE_CALL_TIMEOUT: Duration = PREPARE_TIMEOUT.saturating_add(CALL_TIMEOUT);
 /// The old server's last flush and its handover. It outlasts the replacement of a log server.
 pub const RELEASE_TIMEOUT: Duration = CALL_TIMEOUT.saturating_mul(3);
-/// From the handover's arrival until the new server accepts writes, without the time in which it uses or awaits a core.
+/// The promotion of a failover, and the time for which a signal may stop that of a swap.
 pub const PROMOTION_TIMEOUT: Duration = CALL_TIMEOUT.saturating_mul(2);
-/// The same with that time. A restart of the old server would end every connection, and be no faster on a saturated host.
+/// From the handover's arrival until the new server accepts writes. A restart of the old server would end every connection,
+/// and be no faster on a saturated host or with slow storage.
 pub const BUSY_PROMOTION_TIMEOUT: Duration = Duration::from_secs(30);
 /// `PromoteStandby`, at its caller, unless the new server's agent reports that it continues. The old server then restarts.
 pub const PROMOTION_CALL_TIMEOUT: Duration = PROMOTION_TIMEOUT.saturating_add(CALL_TIMEOUT);
