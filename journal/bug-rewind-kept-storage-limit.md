@@ -13,6 +13,6 @@ The first version used the ancestor's mean ratio of storage to WAL. An independe
 The kept WAL now counts with at least twice its length.
 
 **Cost.** One read of etcd for each such ancestor in each pass. A rewind that keeps much compressible WAL can leave the limit in force. A file copy of a database has almost
-no WAL, so a rewind can still hide it for the undelete window.
+no WAL, and needed [another fix](bug-rewind-hid-file-copy.md).
 
 **Tests.** `rewind_to_before_large_write_ends_storage_limit`, and the optional `rewinds_do_not_hide_live_data_from_storage_limit`.

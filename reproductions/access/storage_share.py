@@ -2,9 +2,10 @@
 
 import time
 
-from reproductions.harness import assert_true, define_case, run_query, try_query
+from reproductions.harness import assert_true, define_case, require_condition, run_query, run_statement, try_query
 from reproductions.support.access import create_token, create_token_branch
-from reproductions.support.databases import FAST_ARCHIVING, FAST_STORAGE_FLAGS
+from reproductions.support.databases import FAST_ARCHIVING, FAST_STORAGE_FLAGS, create_pg_database
+from reproductions.support.nodes import pause_processes
 from reproductions.support.shop import get_target_time
 
 LIMIT_BYTES = 20_000_000
@@ -40,3 +41,36 @@ def check_rewinds_do_not_hide_live_data_from_storage_limit(context):
     description = f"{live_bytes=} with a limit of 20 MB, and the next insertion gave {insertion}; {usage=}"
     assert_true(live_bytes <= LIMIT_BYTES or insertion != "INSERT 0 1", description)
     return description
+
+
+@define_case(timeout_seconds=180)
+def check_rewind_does_not_hide_file_copies_from_storage_limit(context):
+    """The token makes file copies of an inherited database with 8 MB of random rows, and has a limit of 20 MB.
+
+    Trigger: a rewind to after the copies discards 50 MB of zeros. Control: no rewind.
+    """
+    cluster = context.start_cluster(*FAST_STORAGE_FLAGS, settings=FAST_ARCHIVING)
+    main_uri = cluster.create_database("shop")
+    run_query(create_pg_database(main_uri, "seed"), "CREATE TABLE files (data bytea)", *[INSERT_RANDOM_ROWS] * 2)
+    token_flags = create_token(cluster, "ci", "branches", "--max-storage", "20MB")
+    create_token_branch(cluster, token_flags, "shop/test")
+    connection = context.open_connection(cluster.get_uri("shop/test"))
+    # Otherwise the limit can take effect before the last write.
+    with pause_processes(cluster.list_processes(*cluster.list_nodes("controller"))):
+        for index in range(4):
+            run_statement(connection, f"CREATE DATABASE copy_{index} TEMPLATE seed STRATEGY file_copy")
+        target_time = get_target_time()
+        message = "pg_logical_emit_message(true, 'p', repeat('0', 10000000))"
+        run_statement(connection, f"SELECT {message} FROM generate_series(1, 5)")
+    cluster.require_command("gc", "shop")
+
+    def create_other_branch():
+        return cluster.run_command(*token_flags, "branch", "create", "shop/other")
+
+    require_condition("bytes of storage" in str(create_other_branch()), "the copies do not exceed the limit")
+    if context.should_inject_fault:
+        rewind = ("create", "shop/test", "--replace", "--from", "test", "--at", target_time)
+        cluster.require_command(*token_flags, "branch", *rewind)
+        cluster.require_command("gc", "shop")
+    result = create_other_branch()
+    assert_true("bytes of storage" in str(result), f"branch create gave {result}, although the copies are live")

@@ -1,5 +1,6 @@
 //! The clients and caches that all operations share.
 
+use std::collections::HashMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
@@ -12,7 +13,7 @@ use branchline_metadata::records::{
 use branchline_metadata::{BackupProgress, Metadata, TableCache};
 use branchline_node::NodeContext;
 use branchline_rpc::Call;
-use branchline_types::{BranchId, Error, NodeName, Result, ResultExt, Timestamp};
+use branchline_types::{BranchId, Error, Lsn, NodeName, Result, ResultExt, Timestamp};
 use tokio::time::{Interval, MissedTickBehavior};
 
 use crate::Config;
@@ -51,6 +52,8 @@ pub struct Controller {
     pub recent_faults: RecentFaults,
     pub audit_uploads: AuditUploads,
     pub observations: Observations,
+    /// The logical sizes at the forks of rewound branches, for the storage limits of tokens.
+    pub fork_sizes: parking_lot::Mutex<HashMap<(BranchId, Lsn), u64>>,
     pub timeline_swaps: tokio::sync::broadcast::Sender<TimelineSwap>,
     pub test_assignment_pacer: tokio::sync::Mutex<Interval>,
     pub nodes: TableCache<NodeRecord>,
@@ -85,6 +88,7 @@ impl Controller {
             recent_faults: RecentFaults::default(),
             audit_uploads: AuditUploads::default(),
             observations: Observations::default(),
+            fork_sizes: Default::default(),
             timeline_swaps: tokio::sync::broadcast::Sender::new(MAX_QUEUED_TIMELINE_SWAPS),
             test_assignment_pacer: test_assignment_pacer.into(),
             nodes: log.get_nodes().clone(),

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use branchline_metadata::records::{ArchiveRecord, BranchRecord, DatabaseRecord, TokenGrantRecord};
 use branchline_metadata::{Revision, Transaction, Versioned};
+use branchline_rpc::calls::page_server::GetLogicalSizeAt;
 use branchline_types::{BranchId, Error, Lsn, Result};
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
@@ -20,6 +21,8 @@ use crate::tokens::{Caller, TokenRecord, derive_grant_id};
 const PASS_INTERVAL: Duration = Duration::from_secs(2);
 const MAX_MEASUREMENT_AGE: Duration = Duration::from_secs(600);
 const MAX_CONCURRENT_LISTINGS: usize = 16;
+const FORK_SIZE_TIMEOUT: Duration = Duration::from_secs(3);
+const MAX_FORK_SIZE_COUNT: usize = 100_000;
 /// WAL is stored in the archive and in layers. What precedes a fork counts as incompressible, because the token can lower the
 /// branch's mean with the WAL that it discards.
 const MIN_STORAGE_PER_WAL_BYTE: f64 = 2.0;
@@ -52,6 +55,23 @@ pub fn list_needed_branches<'a>(branches: impl Iterator<Item = &'a BranchRecord>
     branches.flat_map(|branch| branch.ancestry.iter().map(|fork| fork.branch).chain([branch.id])).collect()
 }
 
+/// Returns the logical size of `branch` at a fork from it. An outage of its page servers must not fail a command.
+async fn find_fork_size(controller: &Controller, branch: BranchId, lsn: Lsn) -> Option<u64> {
+    if let Some(size) = controller.fork_sizes.lock().get(&(branch, lsn)) {
+        return Some(*size);
+    }
+    let map = controller.shard_maps.get_record(&branch.get_database())?;
+    map.shards.iter().all(|shard| controller.is_reachable(&shard.node)).then_some(())?;
+    let result = controller.call_node(&map.shards[0].node, &GetLogicalSizeAt { branch, lsn }, FORK_SIZE_TIMEOUT).await;
+    let size = result.inspect_err(|error| tracing::debug!(%branch, %lsn, %error, "a fork's size is unknown")).ok()?;
+    let mut sizes = controller.fork_sizes.lock();
+    if sizes.len() >= MAX_FORK_SIZE_COUNT {
+        sizes.clear();
+    }
+    sizes.insert((branch, lsn), size);
+    Some(size)
+}
+
 /// Returns the measured bytes that count towards the limit of each token, after `change`.
 ///
 /// While a deleted ancestor can be undeleted, only its share up to the last fork counts, as nothing counts of another deleted
@@ -80,13 +100,22 @@ async fn sum_token_storage(controller: &Controller, change: Option<LimitedChange
             let mut byte_count = size.byte_count;
             if needed_lsn != Lsn::MAX
                 && get_undelete_deadline(&database, branch).is_none_or(|deadline| now <= deadline)
-                && let Some(start) = branch.ancestry.first().map(|fork| fork.position.lsn)
+                && let Some((parent, start)) = branch.ancestry.first().map(|fork| (fork.branch, fork.position.lsn))
                 && let Some(archive) = controller.metadata.get_record::<ArchiveRecord>(&branch.id).await?
                 && needed_lsn < archive.end.position.lsn
             {
                 let get_length = |end: Lsn| end.0.saturating_sub(start.0).max(1) as f64;
                 let mean_ratio = byte_count as f64 / get_length(archive.end.position.lsn);
-                byte_count = byte_count.min((get_length(needed_lsn) * mean_ratio.max(MIN_STORAGE_PER_WAL_BYTE)) as u64);
+                let wal_share = (get_length(needed_lsn) * mean_ratio.max(MIN_STORAGE_PER_WAL_BYTE)) as u64;
+                if wal_share < byte_count {
+                    // A file copy of a database has almost no WAL.
+                    let sizes = tokio::join!(
+                        find_fork_size(controller, parent, start),
+                        find_fork_size(controller, branch.id, needed_lsn)
+                    );
+                    let growth = sizes.0.zip(sizes.1).map_or(0, |(initial, last)| last.saturating_sub(initial));
+                    byte_count = byte_count.min(wal_share.max(growth));
+                }
             }
             *totals.entry(owner.clone()).or_default() += byte_count;
         }

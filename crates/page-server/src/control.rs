@@ -9,8 +9,8 @@ use branchline_page_protocol::{DirectoryListing, ShardRoute, ShardRoutes, fetch_
 use branchline_page_store::CleanupEffort;
 use branchline_rpc::RpcRouter;
 use branchline_rpc::calls::page_server::{
-    CleanUpDatabase, EstimateLogicalSize, FlushDatabase, GetIngestStatus, GetLogicalSize, GetReplicaLsn, IngestStatus,
-    ListHotChunks, PreloadShard,
+    CleanUpDatabase, EstimateLogicalSize, FlushDatabase, GetIngestStatus, GetLogicalSize, GetLogicalSizeAt,
+    GetReplicaLsn, IngestStatus, ListHotChunks, PreloadShard,
 };
 use branchline_types::{BranchId, DatabaseId, Error, ErrorKind, Lsn, PAGE_SIZE, Result, ShardId};
 use futures::future::{join_all, try_join_all};
@@ -38,6 +38,7 @@ pub fn build_routes(attachments: Arc<Attachments>) -> Router {
         .add_handler(crate::scrub::scrub_archive)
         .add_handler(crate::scrub::scrub_layers)
         .add_handler(|attachments, GetLogicalSize { branch }| get_logical_size(attachments, branch))
+        .add_handler(|attachments, GetLogicalSizeAt { branch, lsn }| get_logical_size_at(attachments, branch, lsn))
         .add_handler(|attachments, EstimateLogicalSize { branch }| estimate_logical_size(attachments, branch))
         .add_handler(|attachments, GetIngestStatus { branch }| get_ingest_status(attachments, branch))
         .add_handler(|attachments, GetReplicaLsn { branch }| get_replica_lsn(attachments, branch))
@@ -55,6 +56,14 @@ pub fn build_routes(attachments: Arc<Attachments>) -> Router {
 }
 
 async fn get_logical_size(attachments: Arc<Attachments>, branch: BranchId) -> Result<u64> {
+    let head = attachments.node.log.get_decided_head(branch).await?;
+    let lsn = head
+        .ok_or_else(|| Error::refused(format!("the server of branch {branch} is waiting for the log servers")))?
+        .lsn;
+    get_logical_size_at(attachments, branch, lsn).await
+}
+
+async fn get_logical_size_at(attachments: Arc<Attachments>, branch: BranchId, lsn: Lsn) -> Result<u64> {
     let node = &attachments.node;
     let map = node.context.metadata.get_required::<ShardMapRecord>(&branch.get_database()).await?;
     let routes = map.shards.iter().map(|shard| match node.log.get_nodes().get_record(&shard.node) {
@@ -63,10 +72,6 @@ async fn get_logical_size(attachments: Arc<Attachments>, branch: BranchId) -> Re
     });
     let routes = ShardRoutes { stripe_size: map.stripe_size, shards: routes.collect::<Result<_>>()? };
     let credential = node.context.issue_node_credential();
-    let head = node.log.get_decided_head(branch).await?;
-    let lsn = head
-        .ok_or_else(|| Error::refused(format!("the server of branch {branch} is waiting for the log servers")))?
-        .lsn;
     let state = tokio::task::spawn_blocking(move || fetch_start_state(&routes, &credential, branch, lsn));
     match state.await.map_err(Error::internal)? {
         Ok(state) => Ok(sum_fork_bytes(&state.directories)),

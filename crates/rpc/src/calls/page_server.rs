@@ -12,6 +12,14 @@ pub struct GetLogicalSize {
 }
 define_call!(GetLogicalSize => u64);
 
+/// Like `GetLogicalSize`, at a retained `lsn`.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct GetLogicalSizeAt {
+    pub branch: BranchId,
+    pub lsn: Lsn,
+}
+define_call!(GetLogicalSizeAt => u64);
+
 /// Returns a lower bound of `GetLogicalSize` from one local look-up. It is short by at most a few stripes per shard for
 /// each relation, and by the ingest lag.
 #[derive(Debug, Serialize, Deserialize)]
