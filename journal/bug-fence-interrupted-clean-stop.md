@@ -7,6 +7,7 @@
 **Cause.** Both fenced the server while it uploaded those tables: the reset after 1 s, the route change at once.
 
 **Fix.** Both wait while the agent reports a clean shutdown: a reset for up to 10 minutes, and a route change, which delays later ones, for up to 30 s.
+[A later fix](bug-slow-stop-loses-unlogged-rows.md) removed the loss after those 30 s.
 
 **Cost.** A reset lasts as long as that upload.
 

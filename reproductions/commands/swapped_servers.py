@@ -36,7 +36,7 @@ def check_job_can_be_canceled_after_swap(context):
 
 @define_case(timeout_seconds=240)
 def check_reset_after_swap_keeps_unlogged_rows_for_undelete(context):
-    """A test branch with 200 unlogged tables, whose upload takes over 1 s, is reset and undeleted under another name.
+    """A test branch with 200 unlogged tables is reset and undeleted under another name.
 
     Trigger: its server was swapped before it created them. Control: it was not.
     """

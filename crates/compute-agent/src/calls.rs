@@ -2,6 +2,7 @@
 
 use std::convert::Infallible;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use axum::Router;
@@ -170,6 +171,15 @@ pub fn build_routes(agent: &Arc<Agent>) -> Router {
                 Ok(()) => StopProgress::Stopped,
                 Err(_) if compute.get_role() == Role::Stopped => StopProgress::ShuttingDown,
                 Err(_) => StopProgress::Releasing,
+            })
+        })
+        .add_handler(|agent, StopComputeCleanly { compute }| async move {
+            let Ok(compute) = agent.find_compute(compute) else { return Ok(CleanStopProgress::Stopped) };
+            compute.set_assignment(Assignment::Stopped);
+            Ok(match timeout(STOP_POLL_INTERVAL, compute.wait_until_stopped()).await {
+                Ok(()) => CleanStopProgress::Stopped,
+                Err(_) if compute.has_ended_sessions.load(Ordering::Relaxed) => CleanStopProgress::SavingState,
+                Err(_) => CleanStopProgress::EndingSessions,
             })
         })
         .add_handler(|agent, call: StopIdleCompute| async move {

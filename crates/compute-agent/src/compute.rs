@@ -1,6 +1,7 @@
 //! The state of one assignment that its supervisor shares with the handlers of control calls.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 
 use branchline_rpc::calls::agent::{PrimaryState, ProbePrimary, PromoteStandby, StandbyStatus};
 use branchline_types::{BranchId, ComputeId, Error, Lsn, Result};
@@ -46,6 +47,8 @@ pub struct Compute {
     pub forced_replacement: parking_lot::Mutex<Option<ComputeId>>,
     pub replica_horizons: ReplicaHorizons,
     pub replica_probe: ReplicaProbe,
+    /// Its clean stop has reached the shutdown checkpoint.
+    pub has_ended_sessions: AtomicBool,
     has_stopped: watch::Sender<bool>,
 }
 
@@ -64,6 +67,7 @@ impl Compute {
             forced_replacement: Default::default(),
             replica_horizons: Default::default(),
             replica_probe: Default::default(),
+            has_ended_sessions: AtomicBool::new(false),
             has_stopped: watch::Sender::new(false),
         };
         (compute, receiver)

@@ -3,6 +3,7 @@
 //! PostgreSQL waits for its logical WAL senders before that checkpoint, and for its other WAL senders and its archiver
 //! after it. Each of them can wait for another host.
 
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use branchline_postgres_format::ClusterState;
@@ -23,13 +24,20 @@ const CHECKPOINT_START_TIMEOUT: Duration = Duration::from_secs(20);
 /// The checkpoint writes every dirty buffer.
 const CHECKPOINT_TIMEOUT: Duration = Duration::from_secs(600);
 
-pub async fn run_fast_shutdown(postmaster: &Postmaster, directory: &ServerDirectory) -> Result<()> {
+/// Sets `is_checkpoint_started` once every session has ended.
+pub async fn run_fast_shutdown(
+    postmaster: &Postmaster,
+    directory: &ServerDirectory,
+    is_checkpoint_started: &AtomicBool,
+) -> Result<()> {
     postmaster.send_signal(Signal::INT);
     let start_time = Instant::now();
-    let mut is_checkpoint_started = false;
     loop {
         match timeout(POLL_INTERVAL, postmaster.wait_for_exit()).await {
-            Ok(status) if status.success() => return Ok(()),
+            Ok(status) if status.success() => {
+                is_checkpoint_started.store(true, Ordering::Relaxed);
+                return Ok(());
+            }
             Ok(_) => return Err(postmaster.wait_for_failure().await),
             Err(_) => {}
         }
@@ -39,13 +47,16 @@ pub async fn run_fast_shutdown(postmaster: &Postmaster, directory: &ServerDirect
         }
         // A read fails its checksum while PostgreSQL writes the file.
         let state = directory.read_control_file().ok().map(|control| control.state);
-        is_checkpoint_started |= matches!(state, Some(ClusterState::ShuttingDown | ClusterState::ShutDown));
+        if matches!(state, Some(ClusterState::ShuttingDown | ClusterState::ShutDown)) {
+            is_checkpoint_started.store(true, Ordering::Relaxed);
+        }
         if elapsed > EXIT_TIMEOUT && state == Some(ClusterState::ShutDown) {
             tracing::warn!("the server has not exited after its shutdown checkpoint, so its processes are ended");
             postmaster.terminate_processes().await;
             return Ok(());
         }
-        let limit = if is_checkpoint_started { CHECKPOINT_TIMEOUT } else { CHECKPOINT_START_TIMEOUT };
+        let limit =
+            if is_checkpoint_started.load(Ordering::Relaxed) { CHECKPOINT_TIMEOUT } else { CHECKPOINT_START_TIMEOUT };
         if elapsed > limit {
             return Err(Error::unavailable(format!("fast shutdown took over {limit:?}")));
         }

@@ -1,6 +1,7 @@
 //! A read-write server: PostgreSQL together with the branch's log writer.
 
 use std::sync::OnceLock;
+use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use branchline_compute_shared::{LOG_FREE_SPACE_SQL, WRITE_STATISTICS_SQL};
@@ -127,13 +128,19 @@ impl Primary {
     }
 
     /// Ends the sessions, writes a shutdown checkpoint, and saves what stock PostgreSQL keeps across a clean restart.
-    pub async fn shut_down_cleanly(&self, context: &NodeContext, records: &Records, branch: BranchId) -> Result<()> {
+    pub async fn shut_down_cleanly(
+        &self,
+        context: &NodeContext,
+        records: &Records,
+        branch: BranchId,
+        has_ended_sessions: &AtomicBool,
+    ) -> Result<()> {
         let Server { postmaster, directory, .. } = &self.server;
         // Stale free space maps only waste space, so a failure does not prevent the shutdown.
         timeout(FREE_SPACE_TIMEOUT, self.server.admin.execute_statements(LOG_FREE_SPACE_SQL)).await.ok();
         self.server.wal_service.get_archive_queue().begin_shutdown();
         tokio::select! {
-            result = run_fast_shutdown(postmaster, directory) => result?,
+            result = run_fast_shutdown(postmaster, directory, has_ended_sessions) => result?,
             error = self.writer.wait_for_failure() => return Err(error),
         }
         self.writer.detach_server().await;
@@ -157,7 +164,7 @@ impl Primary {
         let is_needed =
             || records.databases.get_record(&branch.get_database()).is_some_and(|database| database.is_ready);
         let files = UnloggedFiles { shared: self.server.shared.clone(), directory: directory.clone() };
-        let upload = Snapshot::upload_files(&context.objects, &files, (&control, shutdown.lsn), is_needed);
+        let upload = Snapshot::upload_files(context, &files, (&control, shutdown.lsn), is_needed);
         let snapshot = tokio::select! {
             snapshot = self.writer.run_without_server(upload) => snapshot?,
             error = self.writer.wait_for_failure() => return Err(error),

@@ -395,8 +395,14 @@ impl Supervisor<'_> {
         status.set_state(ComputeState::Starting);
         status.set_idle_since(None);
         if is_clean_stop
-            && let Err(error) =
-                primary.shut_down_cleanly(&self.cluster.context, &self.cluster.records, self.spec.branch).await
+            && let Err(error) = primary
+                .shut_down_cleanly(
+                    &self.cluster.context,
+                    &self.cluster.records,
+                    self.spec.branch,
+                    &self.compute.has_ended_sessions,
+                )
+                .await
         {
             tracing::error!(%error, "the shutdown failed, which empties unlogged relations like a crash");
             self.factory.metrics.server_failures.inc();

@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use branchline_metadata::records::{ComputeRecord, ComputeStatusRecord, LogRecord};
-use branchline_rpc::calls::agent::{StopCompute, StopProgress};
+use branchline_rpc::calls::agent::{CleanStopProgress, StopComputeCleanly};
 use branchline_types::{BranchId, DatabaseId, Error, Result, ResultExt};
 use futures::future::join_all;
 use futures::{StreamExt, TryStreamExt, stream};
@@ -14,53 +14,66 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::controller::Controller;
 
-/// An agent has this long to begin a clean stop by itself, because `StopCompute` would begin one that saves nothing.
+/// Most servers stop within this time without a call.
 const STOP_START_TIMEOUT: Duration = Duration::from_secs(1);
 const AGENT_TIMEOUT: Duration = Duration::from_secs(2);
+/// A server that has reported a clean stop is fenced only after this time without another report.
+const STOP_SILENCE_TIMEOUT: Duration = Duration::from_secs(8);
 /// A clean stop uploads the unlogged relations.
 const CLEAN_STOP_TIMEOUT: Duration = Duration::from_secs(600);
 const FENCE_TIMEOUT: Duration = Duration::from_secs(10);
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
 const MAX_CONCURRENT_RELEASES: usize = 16;
 
-/// The log of a branch that has no assigned server, but an open epoch.
-pub struct UnreleasedLog {
-    log: LogRecord,
-    /// The epoch's writer has ended, and only failed to close the epoch.
-    has_stopped: bool,
+pub enum CleanStop {
+    /// The epoch is closed, or the branch has a new assignment.
+    Released,
+    /// The server has reached the requested progress, and continues.
+    InProgress,
+    /// The epoch is still open. With `has_stopped`, its writer has ended, and only failed to close it.
+    Unreleased { log: Box<LogRecord>, has_stopped: bool },
 }
 
 /// Returns `None` if the server's agent does not answer.
-async fn request_stop(controller: &Controller, status: &ComputeStatusRecord) -> Option<StopProgress> {
+async fn request_stop(controller: &Controller, status: &ComputeStatusRecord) -> Option<CleanStopProgress> {
     if !controller.is_reachable(&status.node) {
         return None;
     }
-    controller.call_node(&status.node, &StopCompute { compute: status.id }, AGENT_TIMEOUT).await.ok()
+    controller.call_node(&status.node, &StopComputeCleanly { compute: status.id }, AGENT_TIMEOUT).await.ok()
 }
 
 /// Waits while the unassigned server of `branch` stops cleanly, because a fence would lose its unlogged rows.
 pub async fn wait_for_clean_stop(
     controller: &Controller,
     branch: BranchId,
+    min_progress: CleanStopProgress,
     max_duration: Duration,
-) -> Result<Option<UnreleasedLog>> {
+) -> Result<CleanStop> {
     let (metadata, start_time) = (&controller.metadata, Instant::now());
+    let mut last_report_time = None;
     loop {
-        let Some(log) = metadata.get_record::<LogRecord>(&branch).await? else { return Ok(None) };
+        let Some(log) = metadata.get_record::<LogRecord>(&branch).await? else { return Ok(CleanStop::Released) };
         if log.get_open_epoch().is_none() {
-            return Ok(None);
+            return Ok(CleanStop::Released);
         }
         if start_time.elapsed() > STOP_START_TIMEOUT {
             // The epoch's `writer` does not identify the server, because a handover keeps it. A server is assigned before it
             // has a status, so this order of the reads stops none of a branch that is undeleted meanwhile.
             let statuses = metadata.list_records::<ComputeStatusRecord>(&branch).await?;
             if metadata.get_record::<ComputeRecord>(&branch).await?.is_some() {
-                return Ok(None);
+                return Ok(CleanStop::Released);
             }
             let replies = join_all(statuses.iter().map(|status| request_stop(controller, status))).await;
-            if !replies.contains(&Some(StopProgress::ShuttingDown)) || start_time.elapsed() > max_duration {
-                let has_stopped = replies.iter().all(|reply| *reply == Some(StopProgress::Stopped));
-                return Ok(Some(UnreleasedLog { log: log.value, has_stopped }));
+            let has_stopped = replies.iter().all(|reply| *reply == Some(CleanStopProgress::Stopped));
+            if !has_stopped && replies.iter().all(|reply| *reply >= Some(min_progress)) {
+                return Ok(CleanStop::InProgress);
+            }
+            if replies.iter().flatten().any(|progress| *progress != CleanStopProgress::Stopped) {
+                last_report_time = Some(Instant::now());
+            }
+            let is_silent = last_report_time.is_none_or(|time| time.elapsed() > STOP_SILENCE_TIMEOUT);
+            if has_stopped || is_silent || start_time.elapsed() > max_duration {
+                return Ok(CleanStop::Unreleased { log: Box::new(log.value), has_stopped });
             }
         }
         sleep(POLL_INTERVAL).await;
@@ -69,11 +82,12 @@ pub async fn wait_for_clean_stop(
 
 /// Returns once the unassigned server of `branch` can neither commit nor start a statement.
 pub async fn wait_for_release(controller: &Controller, branch: BranchId) -> Result<()> {
-    let Some(unreleased) = wait_for_clean_stop(controller, branch, CLEAN_STOP_TIMEOUT).await? else { return Ok(()) };
-    let result = timeout(FENCE_TIMEOUT, Box::pin(controller.log.fence_writer(&unreleased.log))).await;
+    let stop = wait_for_clean_stop(controller, branch, CleanStopProgress::Stopped, CLEAN_STOP_TIMEOUT).await?;
+    let CleanStop::Unreleased { log, has_stopped } = stop else { return Ok(()) };
+    let result = timeout(FENCE_TIMEOUT, Box::pin(controller.log.fence_writer(&log))).await;
     match result.map_err(Error::unavailable).flatten() {
         // A log that has lost its disks cannot be closed, and must not reserve its branch's name.
-        Err(error) if !unreleased.has_stopped => Err(Error::unavailable(error))
+        Err(error) if !has_stopped => Err(Error::unavailable(error))
             .add_context(|| format!("cannot fence the server of the deleted branch {branch}")),
         _ => Ok(()),
     }

@@ -6,7 +6,7 @@ use branchline_metadata::Record;
 use branchline_metadata::Transaction;
 use branchline_metadata::records::{ComputeRecord, EndpointRecord, LogRecord};
 use branchline_rpc::Call;
-use branchline_rpc::calls::agent::{FenceRoute, FenceWrites};
+use branchline_rpc::calls::agent::{CleanStopProgress, FenceRoute, FenceWrites};
 use branchline_rpc::calls::conditional::WaitForConditionalCalls;
 use branchline_types::{BranchId, Result};
 use futures::future::try_join_all;
@@ -14,7 +14,7 @@ use tokio::time::Instant;
 
 use crate::controller::{Controller, RETRY_DELAY};
 use crate::observer::{assess_unconfirmed_server, check_own_link};
-use crate::release::wait_for_clean_stop;
+use crate::release::{CleanStop, wait_for_clean_stop};
 
 /// A server that does not confirm a route change within this time is fenced and restarted, once it is lost.
 pub const AGENT_TIMEOUT: Duration = Duration::from_secs(3);
@@ -22,7 +22,7 @@ pub const AGENT_TIMEOUT: Duration = Duration::from_secs(3);
 const LAST_ATTEMPT_TIMEOUT: Duration = Duration::from_millis(500);
 /// Exceeds the time for which an agent's statement waits for a lock.
 const CONDITIONAL_CALL_TIMEOUT: Duration = Duration::from_secs(15);
-/// Later route changes wait for as long as a previous branch, which was deleted meanwhile, saves its unlogged rows.
+/// Exceeds the time in which the clean stop of a previous branch, which was deleted meanwhile, ends its sessions or fails.
 const CLEAN_STOP_TIMEOUT: Duration = Duration::from_secs(30);
 pub const MAX_COMMIT_TIMEOUT: Duration = Duration::from_secs(3600);
 
@@ -96,8 +96,11 @@ async fn confirm_or_fence<C: Call<Response = ()>>(
                 continue;
             }
             tracing::warn!(%error, %branch, "a server did not confirm a route change");
-        } else {
-            wait_for_clean_stop(controller, branch, CLEAN_STOP_TIMEOUT).await?;
+        } else if let CleanStop::InProgress =
+            wait_for_clean_stop(controller, branch, CleanStopProgress::SavingState, CLEAN_STOP_TIMEOUT).await?
+        {
+            // The server serves no route, and a fence would lose the unlogged rows that it is saving.
+            return Ok(());
         }
         let key = endpoint.get_key();
         let (current, log) = tokio::try_join!(

@@ -13,14 +13,15 @@ use std::time::{Duration, Instant};
 
 use branchline_compute_shared::{DiskReserve, LocalFile, compute_page_checksum};
 use branchline_log::LogClient;
+use branchline_node::NodeContext;
 use branchline_objects::classify_not_found;
 use branchline_page_protocol::StartState;
 use branchline_postgres_format::{
     ControlFile, Page, Record, RelationPath, ResourceManager, SegmentSize, WalDecoder, compute_crc32c,
 };
-use branchline_types::{BranchId, Error, ErrorKind, LogPosition, Lsn, PAGE_SIZE, Result, Timestamp};
+use branchline_types::{BranchId, Error, ErrorKind, LogPosition, Lsn, PAGE_SIZE, Result, ResultExt, Timestamp};
 use bytes::Bytes;
-use futures::{StreamExt, TryStreamExt};
+use futures::{Stream, StreamExt, TryStreamExt};
 use object_store::buffered::BufWriter;
 use object_store::path::Path;
 use object_store::{ObjectStore, ObjectStoreExt};
@@ -36,8 +37,12 @@ const TRANSFER_CONCURRENCY: usize = 8;
 const CHUNK_PAGE_COUNT: usize = 128;
 /// Each request must finish within the object store's request timeout, also on a slow link, and is buffered whole.
 const RANGE_BYTES: u64 = 2 << 20;
+/// Smaller files share objects, because a request costs more than their bytes, and each table has several.
+const MAX_PACKED_FILE_BLOCKS: u32 = 16;
+const MAX_PACK_BLOCKS: u32 = (RANGE_BYTES / PAGE_SIZE as u64) as u32;
 const RANGE_CONCURRENCY: usize = 2;
 const MAX_RANGE_ATTEMPT_COUNT: usize = 5;
+const FORMAT_TIMEOUT: Duration = Duration::from_secs(2);
 const RETRY_DELAY: Duration = Duration::from_secs(1);
 /// A snapshot counts as damaged after this many downloads in a row have shown it.
 const MAX_DOWNLOAD_COUNT: usize = 3;
@@ -77,6 +82,9 @@ pub struct Snapshot {
     /// One for each of `files`. Release 0.1.0 stored none.
     #[serde(default)]
     digests: Vec<FileDigest>,
+    /// The first `files` are concatenated in objects, which have these numbers of them. Each further file has its own object.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pack_lengths: Vec<usize>,
     /// See [`ControlFile::unlogged_lsn`]. Release 0.1.0 did not store it.
     #[serde(default = "get_unlogged_lsn_bound")]
     unlogged_lsn: Lsn,
@@ -105,28 +113,102 @@ async fn read_range(objects: &Objects, path: &Path, range: Range<u64>) -> Result
     objects.get_range(path, range).await.map_err(Error::unavailable)
 }
 
+/// Returns the size and the chunks of an object, or `NotFound` if the object store confirms that it is missing.
+async fn open_object(objects: &Objects, path: &Path) -> Result<(u64, impl Stream<Item = Result<Bytes>> + Unpin)> {
+    let byte_count = match objects.head(path).await {
+        Err(object_store::Error::NotFound { .. }) => {
+            let error = classify_not_found(&**objects, path).await;
+            return Err(if error.kind == ErrorKind::Corruption { Error::not_found(error.message) } else { error });
+        }
+        object => object.map_err(Error::unavailable)?.size,
+    };
+    let starts = futures::stream::iter((0..byte_count).step_by(RANGE_BYTES as usize));
+    let read_chunk = move |start| read_range(objects, path, start..byte_count.min(start + RANGE_BYTES));
+    Ok((byte_count, starts.map(read_chunk).buffered(RANGE_CONCURRENCY)))
+}
+
+/// `paths` have their block counts. Only a failure of the object store is `Unavailable`.
+async fn upload_object(
+    mut object: BufWriter,
+    files: &UnloggedFiles,
+    paths: &[(RelationPath, u32)],
+) -> Result<Vec<FileDigest>> {
+    let mut digests = Vec::new();
+    for &(path, block_count) in paths {
+        let mut digest = FileDigest::default();
+        for blocks in Vec::from_iter(0..block_count).chunks(CHUNK_PAGE_COUNT) {
+            let (files, blocks) = (files.clone(), blocks.to_vec());
+            let pages = run_blocking(move || files.read_pages(path, &blocks)).await.map_err(Error::internal)?;
+            digest = digest.add_pages(&pages);
+            object.write_all(pages.as_flattened()).await.map_err(Error::unavailable)?;
+        }
+        digests.push(digest);
+    }
+    object.shutdown().await.map_err(Error::unavailable)?;
+    Ok(digests)
+}
+
+/// `block_counts` must ascend.
+fn plan_packs(block_counts: impl Iterator<Item = u32>) -> Vec<usize> {
+    let (mut pack_lengths, mut pack_blocks) = (Vec::new(), 0);
+    for block_count in block_counts.take_while(|count| *count <= MAX_PACKED_FILE_BLOCKS) {
+        pack_blocks += block_count;
+        match pack_lengths.last_mut().filter(|_| pack_blocks <= MAX_PACK_BLOCKS) {
+            Some(length) => *length += 1,
+            None => {
+                pack_lengths.push(1);
+                pack_blocks = block_count;
+            }
+        }
+    }
+    pack_lengths
+}
+
 impl Snapshot {
-    fn get_object_path(&self, file: &str) -> Path {
-        Path::from(format!("{}/{:016x}/{file}", get_prefix(self.branch), self.shutdown_lsn.0))
+    /// Returns the indexes of the files in each object.
+    fn list_objects(&self) -> Vec<Range<usize>> {
+        let lengths = self.pack_lengths.iter().copied().chain(std::iter::repeat(1));
+        let ranges = lengths.scan(0, |end, length| Some(std::mem::replace(end, *end + length)..*end));
+        ranges.take_while(|indexes| indexes.end <= self.files.len()).collect()
+    }
+
+    fn get_object_path(&self, indexes: &Range<usize>) -> Path {
+        let (first_file, suffix) = (&self.files[indexes.start], if indexes.len() > 1 { ".pack" } else { "" });
+        Path::from(format!("{}/{:016x}/{first_file}{suffix}", get_prefix(self.branch), self.shutdown_lsn.0))
     }
 
     /// Uploads the unlogged relations of a cleanly stopped server. Returns `None` if it has none.
     ///
     /// `files` are the only copy, so a failed upload is repeated for as long as `is_needed` returns true.
     pub async fn upload_files(
-        objects: &Objects,
+        context: &NodeContext,
         files: &UnloggedFiles,
         (control, shutdown_lsn): (&ControlFile, Lsn),
         is_needed: impl Fn() -> bool,
     ) -> Result<Option<Self>> {
         let listed_files = files.clone();
-        let paths = run_blocking(move || listed_files.list_paths()).await?;
+        let mut paths = run_blocking(move || {
+            let add_size = |path| Ok((path, listed_files.count_blocks(path)?.unwrap_or(0)));
+            listed_files.list_paths()?.into_iter().map(add_size).collect::<Result<Vec<_>>>()
+        })
+        .await?;
+        if paths.is_empty() {
+            return Ok(None);
+        }
+        paths.sort_by_key(|(_, block_count)| *block_count);
+        // Release 0.2.0 reads no packs.
+        let can_pack = tokio::time::timeout(FORMAT_TIMEOUT, context.metadata.is_latest_format_in_force()).await;
         let mut snapshot = Self {
             branch: files.shared.get_routing()?.branch,
             shutdown_lsn,
             preceding_lsn: shutdown_lsn,
-            files: paths.iter().map(ToString::to_string).collect(),
+            files: paths.iter().map(|(path, _)| path.to_string()).collect(),
             digests: Vec::new(),
+            pack_lengths: if can_pack == Ok(Ok(true)) {
+                plan_packs(paths.iter().map(|path| path.1))
+            } else {
+                Vec::new()
+            },
             unlogged_lsn: control.unlogged_lsn,
             start_commit_time: None,
         };
@@ -135,12 +217,16 @@ impl Snapshot {
             if !is_needed() {
                 return Ok(None);
             }
-            let remaining_paths = futures::stream::iter(paths[digests.len()..].to_vec());
-            let mut uploads =
-                remaining_paths.map(|path| snapshot.upload_file(objects, files, path)).buffered(TRANSFER_CONCURRENCY);
+            let mut remaining_objects = snapshot.list_objects();
+            remaining_objects.retain(|indexes| indexes.start >= digests.len());
+            let upload = |indexes: Range<usize>| {
+                let object = BufWriter::new(context.objects.clone(), snapshot.get_object_path(&indexes));
+                upload_object(object, files, &paths[indexes])
+            };
+            let mut uploads = futures::stream::iter(remaining_objects).map(upload).buffered(TRANSFER_CONCURRENCY);
             while let Some(result) = uploads.next().await {
                 match result {
-                    Ok(digest) => digests.push(digest),
+                    Ok(object_digests) => digests.extend(object_digests),
                     Err(error) if error.is_retryable() => {
                         tracing::warn!(%error, "the stop waits until the unlogged relations can be uploaded");
                         tokio::time::sleep(RETRY_DELAY).await;
@@ -151,23 +237,7 @@ impl Snapshot {
             }
         }
         snapshot.digests = digests;
-        Ok(Some(snapshot).filter(|snapshot| !snapshot.files.is_empty()))
-    }
-
-    /// Only a failure of the object store is `Unavailable`.
-    async fn upload_file(&self, objects: &Objects, files: &UnloggedFiles, path: RelationPath) -> Result<FileDigest> {
-        let mut object = BufWriter::new(objects.clone(), self.get_object_path(&path.to_string()));
-        let blocks: Vec<_> = (0..files.count_blocks(path).map_err(Error::internal)?.unwrap_or(0)).collect();
-        let mut digest = FileDigest::default();
-        for blocks in blocks.chunks(CHUNK_PAGE_COUNT) {
-            let files = files.clone();
-            let blocks = blocks.to_vec();
-            let pages = run_blocking(move || files.read_pages(path, &blocks)).await.map_err(Error::internal)?;
-            digest = digest.add_pages(&pages);
-            object.write_all(pages.as_flattened()).await.map_err(Error::unavailable)?;
-        }
-        object.shutdown().await.map_err(Error::unavailable)?;
-        Ok(digest)
+        Ok(Some(snapshot))
     }
 
     /// Encodes the snapshot for a record that directly follows `preceding_lsn`.
@@ -225,9 +295,9 @@ impl Snapshot {
         let start_time = Instant::now();
         let mut download_count = 0;
         loop {
-            let indexes = futures::stream::iter(0..self.files.len()).map(Ok);
-            let download_file = |index| self.download_file(objects, files, index);
-            match indexes.try_for_each_concurrent(TRANSFER_CONCURRENCY, download_file).await {
+            let ranges = futures::stream::iter(self.list_objects()).map(Ok);
+            let download_object = |indexes| self.download_object(objects, files, indexes);
+            match ranges.try_for_each_concurrent(TRANSFER_CONCURRENCY, download_object).await {
                 Err(error) if error.kind == ErrorKind::NotFound => {
                     if start_time.elapsed() > MISSING_OBJECT_TIMEOUT {
                         return Err(Error::corruption(error.message));
@@ -243,22 +313,38 @@ impl Snapshot {
         }
     }
 
-    /// Returns `NotFound` if the object store confirms that the object is missing.
-    async fn download_file(&self, objects: &Objects, files: &UnloggedFiles, index: usize) -> Result<()> {
+    async fn download_object(&self, objects: &Objects, files: &UnloggedFiles, indexes: Range<usize>) -> Result<()> {
+        let path = self.get_object_path(&indexes);
+        let (byte_count, chunks) = open_object(objects, &path).await?;
+        if indexes.len() == 1 {
+            return self.write_file(files, indexes.start, byte_count, chunks).await.add_context(|| &path);
+        }
+        let get_size =
+            |index| self.digests.get(index).map_or(0, |digest: &FileDigest| digest.block_count as usize * PAGE_SIZE);
+        let expected_count: usize = indexes.clone().map(get_size).sum();
+        if byte_count != expected_count as u64 {
+            return Err(Error::corruption(format!("{path} has {byte_count} bytes, expected {expected_count}")));
+        }
+        let mut contents = Bytes::from(chunks.try_collect::<Vec<_>>().await?.concat());
+        for index in indexes {
+            let chunk = contents.split_to(get_size(index).min(contents.len()));
+            let (byte_count, chunks) =
+                (chunk.len() as u64, futures::stream::iter((!chunk.is_empty()).then_some(Ok(chunk))));
+            self.write_file(files, index, byte_count, chunks).await.add_context(|| &path)?;
+        }
+        Ok(())
+    }
+
+    async fn write_file(
+        &self,
+        files: &UnloggedFiles,
+        index: usize,
+        byte_count: u64,
+        mut chunks: impl Stream<Item = Result<Bytes>> + Unpin,
+    ) -> Result<()> {
         let name = &self.files[index];
-        let object_path = self.get_object_path(name);
         let path = RelationPath::parse(name.as_bytes());
         let path = path.ok_or_else(|| Error::corruption(format!("{name:?} is not a relation file")))?;
-        let byte_count = match objects.head(&object_path).await {
-            Err(object_store::Error::NotFound { .. }) => {
-                let error = classify_not_found(&**objects, &object_path).await;
-                return Err(if error.kind == ErrorKind::Corruption { Error::not_found(error.message) } else { error });
-            }
-            object => object.map_err(Error::unavailable)?.size,
-        };
-        let starts = futures::stream::iter((0..byte_count).step_by(RANGE_BYTES as usize));
-        let read_chunk = |start| read_range(objects, &object_path, start..byte_count.min(start + RANGE_BYTES));
-        let mut chunks = starts.map(read_chunk).buffered(RANGE_CONCURRENCY);
         let output = Arc::new(files.directory.create_file(name)?);
         let mut digest = FileDigest::default();
         let mut buffer = Vec::new();
@@ -285,7 +371,7 @@ impl Snapshot {
         if !buffer.is_empty() || digest != *expected_digest {
             let extra_count = buffer.len();
             return Err(Error::corruption(format!(
-                "{object_path} has {digest:?} and {extra_count} further bytes, expected {expected_digest:?}"
+                "{name} has {digest:?} and {extra_count} further bytes, expected {expected_digest:?}"
             )));
         }
         Ok(())

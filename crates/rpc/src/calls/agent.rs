@@ -110,6 +110,22 @@ pub enum StopProgress {
     ShuttingDown,
 }
 
+/// Like `StopCompute`, for a branch without a `ComputeRecord`. The stop is clean, also if the agent has yet to see the deletion.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct StopComputeCleanly {
+    pub compute: ComputeId,
+}
+define_call!(StopComputeCleanly => CleanStopProgress);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum CleanStopProgress {
+    EndingSessions,
+    /// No client can use the server again, but it needs the log for its checkpoint and its unlogged relations.
+    SavingState,
+    /// It has released the log, or the agent does not run it.
+    Stopped,
+}
+
 /// Deletes the `ComputeRecord` if its server has no client, and refuses logins from that check on. Does nothing if the
 /// `BranchRecord`, which a move of an endpoint rewrites, has another revision than `branch_revision`.
 #[derive(Debug, Serialize, Deserialize)]
