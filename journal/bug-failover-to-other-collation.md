@@ -21,7 +21,6 @@ the catalogs if they differ. An inherited record proves nothing, because the par
 
 **Limits.** An import compares the source's versions only at
 its start, and only in databases that allow connections.
-If the host's record is outdated, background workers run until the query has answered.
 
 **Cost.** A branch without a matching host is down until an operator decides. A restart runs one more login and query.
 

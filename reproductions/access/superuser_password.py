@@ -81,7 +81,7 @@ def check_uri_of_test_branch_opens_only_that_branch(context):
 
 @define_case(timeout_seconds=120)
 def check_uri_of_test_branch_lasts_until_password_changes(context):
-    """Trigger: a swap, a crash, a reset and a move of writes, then ALTER ROLE and a rotation."""
+    """Trigger: a swap, a crash and a reset, then ALTER ROLE and a rotation."""
     cluster = context.start_cluster(*CLUSTER_FLAGS)
     cluster.create_database("shop")
     cluster.require_command("branch", "create", "shop/test")
@@ -117,9 +117,35 @@ def check_uri_of_test_branch_lasts_until_password_changes(context):
         assert_equal("direct login", try_query(cluster.get_compute("shop/test")["direct_uri"], "SELECT 1"), [(1,)])
         require_login("rotation")
         assert_equal("routes of the previous password", list_opened_routes(previous_password), [])
-    if context.should_inject_fault:
-        cluster.require_command("endpoint", "set", "shop", "writes", "--branch", "test")
-        require_login("the move of writes")
+
+
+@define_case(timeout_seconds=120)
+def check_password_of_test_branch_ends_when_writes_moves_to_it(context):
+    """Trigger: `writes` moves to the branch, whose server is then swapped and crashes. Control: `reads` moves."""
+    cluster = context.start_cluster(*CLUSTER_FLAGS)
+    cluster.create_database("shop")
+    cluster.require_command("branch", "create", "shop/test")
+    uri = cluster.get_uri("shop/test")
+    connection = context.open_connection(uri)
+    endpoint, expected = ("writes", []) if context.should_inject_fault else ("reads", ["gateway", "direct"])
+
+    def assert_routes(step):
+        uris = {"gateway": cluster.get_uri("shop/test"), "direct": cluster.get_compute("shop/test")["direct_uri"]}
+        for label, current_uri in uris.items():
+            assert_equal(f"current {label} URI after {step}", try_query(current_uri, "SELECT 1"), [(1,)])
+        assert_equal(f"routes of the first URI after {step}", list_opened_targets(get_password(uri), uris), expected)
+        assert_equal(f"open connection after {step}", try_statement(connection, "SELECT 1"), [(1,)])
+
+    cluster.require_command("endpoint", "set", "shop", endpoint, "--branch", "test")
+    assert_routes("the move")
+    cluster.require_command("swap", "shop/test")
+    assert_routes("a swap")
+    cluster.require_command("endpoint", "set", "shop", endpoint, "--branch", "main")
+    assert_routes("the return")
+    compute = cluster.get_compute("shop/test")
+    kill_processes(cluster.list_server_processes(compute))
+    cluster.wait_for_compute("shop/test", compute["pid"])
+    assert_routes("a crash")
 
 
 @define_case(timeout_seconds=90)

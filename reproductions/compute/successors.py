@@ -11,6 +11,7 @@ from reproductions.harness import (
     QueryFailure,
     assert_equal,
     define_case,
+    kill_processes,
     require_condition,
     require_equal,
     run_query,
@@ -84,6 +85,43 @@ def check_failover_to_other_collation_version_accepts_no_duplicate_key(context):
     if not isinstance(result, QueryFailure):
         counts = run_query(uri, 'SELECT count(*), count(DISTINCT name COLLATE "C") FROM labels')
         assert_equal(f"rows and distinct primary keys after {result=}", counts, [(3000, 3000)])
+
+
+@define_case(timeout_seconds=150)
+def check_worker_writes_nothing_before_collation_check(context):
+    """A subscription's worker starts with its server. `pre_auth_delay` delays only the agent's check of that server.
+
+    Trigger: a package upgrade changes the ICU version, and the server restarts. Control: it only restarts.
+    """
+    cluster, publisher = context.start_cluster(*FAST_STORAGE_FLAGS), start_source(context, wal_level="logical")
+    installation = create_installation_with_other_icu(context)
+    library, other_library = installation / "lib/libicui18n.so.78", installation / "lib/other.so"
+    library.rename(other_library)
+    library.symlink_to("liboriginal.so")
+    uri = cluster.create_database("shop")
+    cluster.require_command("swap", "shop", "--postgres", installation)
+    creation = 'CREATE TABLE labels (name text COLLATE "en-x-icu" PRIMARY KEY)'
+    insertion = "INSERT INTO labels SELECT 'parcel-' || generate_series({}, 3000, 2)"
+    run_query(publisher.uri, creation, insertion.format(1), "CREATE PUBLICATION labels FOR TABLE labels")
+    subscription = f"CREATE SUBSCRIPTION labels CONNECTION '{publisher.uri}' PUBLICATION labels"
+    run_query(uri, creation, "CREATE EXTENSION amcheck", subscription)
+    is_copied = wait_until(lambda: run_query(uri, "SELECT srsubstate FROM pg_subscription_rel") == [("r",)], 30)
+    require_condition(is_copied, "the subscription has not copied the table")
+    cluster.require_command("database", "update", "shop", "--set", "pre_auth_delay=1")
+    # The record of the branch's requirements follows within seconds.
+    time.sleep(5)
+    processes = cluster.list_server_processes(cluster.get_compute("shop"))
+    if context.should_inject_fault:
+        library.unlink()
+        library.symlink_to(other_library)
+    kill_processes(processes)
+    run_query(publisher.uri, insertion.format(2))
+    time.sleep(6)
+    library.unlink()
+    library.symlink_to("liboriginal.so")
+    wait_until(lambda: try_query(uri, "SELECT count(*) FROM labels") == [(3000,)], 60)
+    result = try_query(uri, "SELECT count(*), bt_index_check('labels_pkey', true)::text FROM labels")
+    assert_equal("row count and the errors of the index", result, [(3000, "")])
 
 
 @define_case(timeout_seconds=150)

@@ -120,6 +120,7 @@ pub fn build_routes(agent: &Arc<Agent>) -> Router {
         .add_handler(|agent, GetBranchVerifier { branch, role }| async move {
             let (records, server) = (&agent.cluster.records, &agent.get_unreleased_primary(branch).await?.server);
             match records.databases.get_record(&branch.get_database()) {
+                _ if server.shared.get_routing()?.has_had_writes() => Ok(None),
                 Some(database) if database.superuser == role => check_branch_password(records, branch, server).await,
                 _ => Ok(None),
             }
@@ -147,7 +148,8 @@ pub fn build_routes(agent: &Arc<Agent>) -> Router {
             crate::scheduled_jobs::confirm_scheduled_jobs(&agent.get_primary(branch).await?.server, jobs).await
         })
         .add_handler(|agent, AllowWrites { branch, route_version }| async move {
-            agent.get_primary(branch).await?.server.shared.set_write_fence(route_version, WriteFence::None)
+            let shared = &agent.get_primary(branch).await?.server.shared;
+            shared.mark_writes_received().and_then(|()| shared.set_write_fence(route_version, WriteFence::None))
         })
         .add_handler(|agent, CheckArchiveTimeline { branch }| async move {
             agent.get_primary(branch).await?.server.wal_service.get_archive_queue().check_timeline().await

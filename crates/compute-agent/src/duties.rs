@@ -64,6 +64,9 @@ pub fn grant_duties(server: &SharedServer, endpoint: &EndpointRecord) -> Result<
         return Ok(());
     }
     server.grant_duty(Duty::ServeEndpoint, &endpoint.name, endpoint.version)?;
+    if !endpoint.is_read_only && endpoint.get_pending_transfer().is_none() {
+        server.mark_writes_received()?;
+    }
     if !endpoint.is_read_only && endpoint.unfenced_branches.is_empty() && !endpoint.must_disable_subscriptions {
         server.grant_duty(Duty::ReplicateExternally, &endpoint.name, endpoint.version)?;
     }

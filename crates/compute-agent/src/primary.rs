@@ -275,13 +275,14 @@ async fn start_server(
     let start_postgres = async {
         stopwatch.finish_phase("files");
         route_policy.apply_to_server(&prepared.shared)?;
+        prepared.shared.set_holds_workers(true)?;
         writer.attach_server(&prepared.shared, start.end).await?;
         let server = prepared.start_postgres(&[]).await?;
         tokio::select! {
             result = check_server_collations(records, branch, &server, Some(first_lsn)) => result,
             error = server.postmaster.wait_for_stopped_start() => Err(error),
-        }
-        .map(|()| server)
+        }?;
+        server.shared.set_holds_workers(false).map(|()| server)
     };
     let server = start_postgres.await?;
     if snapshot.is_none() {

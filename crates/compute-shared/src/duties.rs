@@ -32,6 +32,10 @@ pub(crate) struct Duties {
     lacks_backup: bool,
     /// The token that owns the branch has more storage than it may.
     exceeds_storage_limit: bool,
+    /// The agent has yet to compare the server's collation versions with those of the branch's indexes.
+    holds_workers: bool,
+    /// A move of `writes` to the branch has completed.
+    has_received_writes: bool,
 }
 
 impl Routing {
@@ -45,12 +49,21 @@ impl Routing {
         self.duties.grants.keys().any(|(granted, _)| *granted == duty)
     }
 
+    /// Tells whether `writes` points or has pointed to the branch, which then has production's commits.
+    pub fn has_had_writes(&self) -> bool {
+        self.duties.has_received_writes || self.get_write_fence(None) != WriteFence::None
+    }
+
     pub fn refuses_clients(&self) -> bool {
         self.duties.refuses_clients
     }
 
     pub fn exceeds_storage_limit(&self) -> bool {
         self.duties.exceeds_storage_limit
+    }
+
+    pub fn holds_workers(&self) -> bool {
+        self.duties.holds_workers
     }
 
     pub fn lacks_backup(&self) -> bool {
@@ -91,6 +104,14 @@ impl SharedServer {
 
     pub fn set_exceeds_storage_limit(&self, is_exceeded: bool) -> Result<()> {
         self.update_routing(|routing| routing.duties.exceeds_storage_limit = is_exceeded)
+    }
+
+    pub fn set_holds_workers(&self, holds_workers: bool) -> Result<()> {
+        self.update_routing(|routing| routing.duties.holds_workers = holds_workers)
+    }
+
+    pub fn mark_writes_received(&self) -> Result<()> {
+        self.update_routing(|routing| routing.duties.has_received_writes = true)
     }
 
     pub fn set_lacks_backup(&self, lacks_backup: bool) -> Result<()> {

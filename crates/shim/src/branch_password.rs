@@ -88,6 +88,8 @@ fn find_branch_verifier(stored_verifier: &str) -> Option<String> {
         let BranchLogin { password, check, .. } =
             routing.branch_login.as_ref().filter(|login| login.role.as_bytes() == role)?;
         match check {
+            // A gateway refuses new logins itself, and its open connections still need backends.
+            _ if routing.has_had_writes() && is_direct_client() => return None,
             Some(check)
                 if check.stored_verifier.as_ref().is_some_and(|text| text.expose_value() == stored_verifier) =>
             {

@@ -21,7 +21,7 @@ use crate::{
     early_release, error_reports, explicit_flush, exported_snapshots, history, index_prefetch, init_forks,
     login_origin, outcome, pipeline, read_only, replica, replication_commands, replies, reply_filter,
     restore_confinement, restrictions, reversal_markers, route, scheduled_jobs, sequences, session_state, setval,
-    slots, snapshot_calls, statement_start, tasks, time_barrier, token_confinement,
+    slots, snapshot_calls, statement_start, tasks, time_barrier, token_confinement, worker_admission,
 };
 
 /// The hooks of the preloaded libraries.
@@ -256,6 +256,7 @@ extern "C" fn handle_transaction_event(event: sys::XactEvent, _: *mut c_void) {
         outcome::observe_commit(event);
         return session_state::handle_transaction_event(event);
     }
+    worker_admission::handle_transaction_event(event);
     session_state::handle_transaction_event(event);
     init_forks::handle_transaction_event(event);
     database_copy::handle_transaction_event(event);

@@ -101,3 +101,4 @@ mod wal_receiver;
 mod wal_sender;
 mod warming;
 mod without_xid;
+mod worker_admission;

@@ -36,7 +36,7 @@ fn list_versions(requirements: &[Requirement]) -> HostVersions {
         .collect()
 }
 
-/// Returns `Refused` before PostgreSQL runs, whose background workers can write. An inherited record proves no mismatch.
+/// Returns `Refused` before PostgreSQL runs. An inherited record proves no mismatch.
 pub fn check_host_collations(cluster: &ClusterClient, spec: &ServerSpec) -> Result<()> {
     let (tables, node) = (&cluster.records.dependencies, &cluster.context.name);
     let (Some(record), Some(host)) = (tables.requirements.get_record(&spec.branch), tables.hosts.get_record(node))
