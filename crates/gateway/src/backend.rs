@@ -180,7 +180,11 @@ impl ChallengedBackend {
         let address = target.server.address.clone();
         let grant = connector.upstream.authorize_backend(&target, parameters).await?;
         let startup_packet = encode_startup_packet(parameters, &grant, accepts_standby);
-        let (stream, channel_binding) = connector.tls.negotiate_stream(connect_socket(&address).await?).await?;
+        let socket = match connector.upstream.find_cluster() {
+            Some(cluster) => cluster.failed_addresses.observe_attempt(&address, connect_socket(&address)).await?,
+            None => connect_socket(&address).await?,
+        };
+        let (stream, channel_binding) = connector.tls.negotiate_stream(socket).await?;
         let mut backend = Backend {
             peer: Peer::new(stream),
             target,

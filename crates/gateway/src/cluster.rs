@@ -23,6 +23,7 @@ use tokio::time::{sleep, timeout};
 
 use crate::balancing::RunningReplica;
 use crate::directory::{LOOKUP_TIMEOUT, Route, Target};
+use crate::failed_addresses::FailedAddresses;
 use crate::route::RouteName;
 use crate::upstream::{BranchServers, EndpointState};
 
@@ -37,6 +38,7 @@ pub struct Cluster {
     pub databases: TableCache<DatabaseRecord>,
     pub endpoints: TableCache<EndpointRecord>,
     pub gateway_tokens: TableCache<GatewayTokenRecord>,
+    pub failed_addresses: FailedAddresses,
     own_name: NodeName,
     metadata: Metadata,
     rpc: RpcClient,
@@ -65,6 +67,7 @@ impl Cluster {
             databases: metadata.watch_table().await?,
             endpoints: metadata.watch_table().await?,
             gateway_tokens: metadata.watch_table().await?,
+            failed_addresses: FailedAddresses::default(),
             own_name: context.name.clone(),
             metadata: metadata.clone(),
             rpc: context.rpc.clone(),

@@ -35,6 +35,7 @@ mod control;
 mod directory;
 mod drain;
 mod early_backend;
+mod failed_addresses;
 mod hold;
 mod listener;
 mod local;
@@ -62,7 +63,7 @@ use std::time::Duration;
 
 pub use access_rules::AccessRules;
 use branchline_node::{Listeners, NodeContext};
-use branchline_rpc::calls::gateway::{ProbeHostPath, RelayStorageProbe};
+use branchline_rpc::calls::gateway::{ProbeHostPath, RelayStorageProbe, TakeFailedAddresses};
 use branchline_types::{DatabaseId, Error, Result};
 pub use config::Config;
 pub use drain::MAX_EVICTION_DURATION;
@@ -161,6 +162,7 @@ pub async fn run_service(context: NodeContext, listeners: Listeners, config: Con
     let routes = control::build_router(gateway.clone()).into_routes(&context.cluster_secret);
     let cluster_calls = access::build_router(cluster.clone())
         .add_handler(|cluster, ProbeHostPath { node }| async move { cluster.probe_host_path(&node).await })
+        .add_handler(|cluster, TakeFailedAddresses {}| async move { Ok(cluster.failed_addresses.take_addresses()) })
         .add_handler(
             |cluster, call: RelayStorageProbe| async move { cluster.call_node(&call.node, &call.probe).await },
         );

@@ -35,7 +35,7 @@ pub use name_claim::{NameClaim, check_not_replaced};
 pub use object_check::{HasObject, IsBucketVerified, has_object};
 use object_store::ObjectStore;
 use parking_lot::Mutex;
-pub use path_probe::probe_path;
+pub use path_probe::{ProbePath, probe_path};
 use prometheus_client::registry::Registry;
 pub use protocol_check::check_protocol_versions;
 pub use sampled_metric::{HistogramSample, MetricLabels, SampledMetric};
@@ -108,6 +108,7 @@ impl NodeContext {
             .add_handler(|node, ProbePeer { control_address }| async move {
                 node.rpc.send_call(&control_address, &ProbeNode, LINK_TIMEOUT).await.map(drop)
             })
+            .add_handler(|_, ProbePath { address }| async move { Ok(probe_path(&address).await) })
             .add_handler(|node, call| async move { object_check::answer_object_check(&node, call).await })
             .add_handler(|node, IsBucketVerified {}| async move { Ok(node.health.is_bucket_verified()) })
             .add_handler(|node, ProbeObjectStore { timeout }| async move {

@@ -3,14 +3,23 @@
 
 use std::time::Duration;
 
+use branchline_rpc::define_call;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
+use serde::{Deserialize, Serialize};
 use tokio::net::{TcpStream, lookup_host};
 use tokio::time::timeout;
 
 /// The kernel resends a lost SYN only after 1 s, so each attempt has its own connection. Earlier ones stay open.
 const ATTEMPT_COUNT: u32 = 3;
 const ATTEMPT_INTERVAL: Duration = Duration::from_millis(100);
+
+/// Served by every node. Returns the result of `probe_path`.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct ProbePath {
+    pub address: String,
+}
+define_call!(ProbePath => Option<bool>);
 
 /// Tells whether `address` (`HOST:PORT`) accepts a connection. Returns `None` if this host could not try, because the
 /// name does not resolve or it has no free descriptor or port.

@@ -70,6 +70,7 @@ pub enum LossCause {
     UnconfirmedRoute,
     /// The agent answers the controllers, but no gateway reaches its host, or its clock is wrong.
     UnusableHost,
+    BlockedPort,
 }
 
 impl LossCause {
@@ -104,6 +105,8 @@ pub enum Symptom {
     StalledStart,
     /// No gateway reaches the host, or its clock is wrong.
     UnusableHost,
+    /// The gateways reach the agent, but none can connect to the server.
+    BlockedPort,
 }
 
 /// According to a quorum of log servers.
@@ -205,6 +208,7 @@ fn find_reported_loss(server: &ServerEvidence) -> Option<LossCause> {
         Symptom::FailedStart => (server.symptom_duration > START_FAILURE_TIMEOUT).then_some(LossCause::FailedStart),
         Symptom::StalledStart => Some(LossCause::StalledStart),
         Symptom::UnusableHost => (server.symptom_duration >= HANG_TIMEOUT).then_some(LossCause::UnusableHost),
+        Symptom::BlockedPort => (server.symptom_duration >= HANG_TIMEOUT).then_some(LossCause::BlockedPort),
     }
 }
 

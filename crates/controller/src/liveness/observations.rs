@@ -1,6 +1,6 @@
 //! What `observer` keeps between its calls.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, HashSet};
 
 use branchline_rpc::calls::gateway::HostPath;
 use branchline_types::{NodeName, Result};
@@ -18,6 +18,8 @@ pub struct Observations {
     /// As of the last `observe_cluster`.
     pub hosts: Mutex<HostHistory<NodeName>>,
     pub host_paths: SharedProbes<NodeName, Option<HostPath>>,
+    /// As of the last `update_blocked_addresses`. Only the leader has any.
+    pub blocked_addresses: Mutex<HashSet<String>>,
     pub path_comparisons: SharedProbes<NodeName, bool>,
     pub comparisons: SharedProbes<ComparisonKey, Result<Comparison>>,
     pub comparison_limit: ProbeLimit,

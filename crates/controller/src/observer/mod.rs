@@ -1,6 +1,7 @@
 //! Collects the evidence for `decide_liveness` from the caches, the log servers, the gateways and the agents.
 
 mod host_paths;
+mod server_paths;
 mod storage_comparison;
 
 use std::collections::HashSet;
@@ -19,6 +20,7 @@ use tokio::time::{sleep, timeout};
 
 use self::host_paths::is_ignoring_gateways;
 pub use self::host_paths::start_path_probe;
+pub use self::server_paths::{is_server_unreachable, select_reachable_hosts, update_blocked_addresses};
 pub use self::storage_comparison::{compare_hosts, find_storage_fault};
 use crate::controller::Controller;
 use crate::liveness::{
@@ -99,7 +101,7 @@ fn find_symptom(controller: &Controller, compute: &ComputeRecord) -> Option<Symp
         ComputeState::WithoutLease => Some(Symptom::NoLease),
         ComputeState::Failed { .. } => Some(Symptom::FailedStart),
         _ if is_stalled && controller.recent_faults.has_lasting_fault(&primary.node) => Some(Symptom::StalledStart),
-        _ => host_symptom,
+        _ => host_symptom.or(is_server_unreachable(controller, &status).then_some(Symptom::BlockedPort)),
     }
 }
 

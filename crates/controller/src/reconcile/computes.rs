@@ -128,7 +128,7 @@ impl ComputeReconciler {
         if is_idle && compute.get_replacement().is_none() && symptom.is_none() {
             self.idle_stops
                 .start_step(branch, |controller| async move { stop_idle_compute(&controller, &compute).await });
-        } else if let Some(symptom) = symptom.filter(|_| has_other_agent) {
+        } else if let Some(symptom) = symptom.filter(|symptom| has_other_agent || *symptom == Symptom::BlockedPort) {
             let runner = match symptom {
                 _ if spec.is_test_branch && idle_limit.is_some() => &self.test_branch_moves,
                 Symptom::SilentHost | Symptom::StoppedAgent => &self.failovers,

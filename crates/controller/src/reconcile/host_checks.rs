@@ -15,7 +15,7 @@ use super::probes::record_health;
 use crate::controller::Controller;
 
 pub const HOST_FAULTS: [NodeFault; 2] = [NodeFault::UnreachableFromGateways, NodeFault::WrongClock];
-const CHECK_INTERVAL: Duration = Duration::from_secs(1);
+pub const CHECK_INTERVAL: Duration = Duration::from_secs(1);
 /// A fault is recorded after this many consecutive checks have found it.
 const CONFIRMATION_COUNT: usize = 3;
 

@@ -16,10 +16,11 @@ use rand::seq::IndexedRandom;
 use tokio::time::{sleep, timeout};
 
 use super::StepRunner;
-use super::host_checks::{HOST_FAULTS, check_host};
+use super::host_checks::{CHECK_INTERVAL, HOST_FAULTS, check_host};
 use super::leader::Leadership;
 use super::resends::commit_with_resends;
 use crate::controller::Controller;
+use crate::observer::update_blocked_addresses;
 
 const PROBE_INTERVAL: Duration = Duration::from_millis(200);
 /// Consecutive failed probes that make a node unreachable. They take the failure timeout if the node is silent, and two
@@ -31,8 +32,17 @@ pub async fn run_probes(controller: &Arc<Controller>, leadership: &Arc<Leadershi
     let probes = StepRunner::new(controller, "recording a node's health", MAX_CONCURRENT_PROBES);
     let comparisons = StepRunner::new(controller, "comparing the storage of page servers", MAX_CONCURRENT_PROBES);
     let host_checks = StepRunner::new(controller, "checking a compute host", MAX_CONCURRENT_PROBES);
+    let server_checks = StepRunner::new(controller, "probing the servers' ports", 1);
     loop {
         let is_leader = leadership.is_leader();
+        if is_leader {
+            server_checks.start_step((), |controller| async move {
+                tokio::join!(update_blocked_addresses(&controller), sleep(CHECK_INTERVAL));
+                Ok(())
+            });
+        } else {
+            controller.observations.blocked_addresses.lock().clear();
+        }
         for node in controller.nodes.list_records(&()) {
             if is_leader && node.is_eligible_for(NodeRole::PageServer) && has_storage_fault(&node) {
                 let node = node.clone();

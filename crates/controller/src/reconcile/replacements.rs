@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 use crate::computes::reload_replicas;
 use crate::controller::Controller;
 use crate::liveness::{Lease, Liveness, LossCause, MoveLimits};
-use crate::observer::{assess_server, compare_hosts, fetch_lease};
+use crate::observer::{assess_server, compare_hosts, fetch_lease, select_reachable_hosts};
 use crate::placement::{self, Priority};
 use crate::recent_faults::is_host_unusable;
 use crate::standbys::list_successors;
@@ -41,6 +41,7 @@ fn describe_cause(cause: LossCause) -> &'static str {
         LossCause::FailedStart => "it failed to start",
         LossCause::UnconfirmedRoute => "it did not confirm a route change",
         LossCause::UnusableHost => "no gateway reached its host, or that host's clock was wrong",
+        LossCause::BlockedPort => "no gateway could connect to its port",
     }
 }
 
@@ -109,6 +110,10 @@ pub async fn replace_lost_server(
         if hosts.is_empty() {
             return Err(Error::unavailable("the server stays; clients cannot use any other host either"));
         }
+    }
+    if cause == LossCause::BlockedPort {
+        hosts = Some(select_reachable_hosts(controller, current, hosts.unwrap_or_default()).await?);
+        controller.recent_faults.record_failure(&old.node);
     }
     let hosts = hosts.as_deref();
     // The same loss makes replicas move, and a conflict with that would cost this branch a backoff.

@@ -13,6 +13,7 @@ use branchline_types::{BranchId, ComputeId, NodeName, Result};
 use super::StepRunner;
 use super::replica_statuses::ReplicaStatuses;
 use crate::controller::Controller;
+use crate::observer::is_server_unreachable;
 use crate::placement::rank_replica_hosts;
 use crate::replicas::plan::{ReplicaChange, ReplicaState, choose_change};
 use crate::replicas::{MAX_REPLICA_COUNT, find_replacement_cause, find_start_time};
@@ -200,6 +201,7 @@ fn has_own_fault(
     let has_no_gateway = |spec: &ComputeSpec| {
         let node = controller.nodes.get_record(&spec.node);
         node.is_some_and(|node| node.faults.contains(&NodeFault::UnreachableFromGateways))
+            || get_status(spec).is_some_and(|status| is_server_unreachable(controller, &status))
     };
     let primary = compute.get_primary();
     let is_cut_off = || {

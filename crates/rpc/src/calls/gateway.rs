@@ -328,6 +328,11 @@ pub struct ProbeHostPath {
 }
 define_call!(ProbeHostPath => HostPath);
 
+/// Returns the addresses of the servers to which the gateway has failed to connect since the previous call.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct TakeFailedAddresses {}
+define_call!(TakeFailedAddresses => Vec<String>);
+
 /// Sends `probe` to the compute agent `node`, which the controller does not reach.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct RelayStorageProbe {
