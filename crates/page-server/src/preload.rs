@@ -25,7 +25,7 @@ async fn wait_for_catch_up(shard: &AttachedShard, id: BranchId) {
         let Some(head) = shard.node.log.get_decided_head(id).await? else { return Ok(()) };
         shard.wait_for_lsn(&branch, head.lsn).await
     };
-    while catch_up().await.is_err_and(|error| error.is_retryable()) {
+    while catch_up().await.is_err_and(|error| error.is_retryable() || error.is_unreadable_object()) {
         tokio::time::sleep(CATCH_UP_RETRY_DELAY).await;
     }
 }

@@ -138,10 +138,7 @@ impl AttachedShard {
         let mut result = Ok(());
         for damage in branch.find_damage().await? {
             // An unreadable input can return, so it must not end the `RepairRecord`, which keeps the other inputs.
-            let outcome = self.repair_run(branch, &damage).await.map_err(|error| match error.is_unreadable_object() {
-                true => Error::unavailable(error.message),
-                false => error,
-            });
+            let outcome = self.repair_run(branch, &damage).await.map_err(Error::make_unreadable_retryable);
             match outcome.add_context(|| &damage.error) {
                 Ok(()) => {
                     self.node.metrics.repaired_runs.inc();

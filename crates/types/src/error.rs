@@ -62,6 +62,14 @@ impl Error {
         self.kind == ErrorKind::Corruption && self.message.contains(UNREADABLE_OBJECT_TEXT)
     }
 
+    /// Call it before a decision that cannot be undone, so that only a missing object or a wrong checksum counts as lost.
+    pub fn make_unreadable_retryable(self) -> Self {
+        if !self.is_unreadable_object() {
+            return self;
+        }
+        Self::unavailable(format!("{self}; if that object is lost for good, delete it"))
+    }
+
     /// Prefixes the message and keeps the kind.
     pub fn add_context(self, context: impl Display) -> Self {
         Self { kind: self.kind, message: format!("{context}: {}", self.message) }

@@ -273,7 +273,8 @@ impl Snapshot {
         {
             return Ok(false);
         }
-        let wal = match log.read_wal(self.branch, self.preceding_lsn..position.lsn).await {
+        let wal = log.read_wal(self.branch, self.preceding_lsn..position.lsn).await;
+        let wal = match wal.map_err(Error::make_unreadable_retryable) {
             Err(error) if !error.is_retryable() => {
                 tracing::warn!(%error, "the WAL of an interrupted start is unreadable, so it counts as a crash");
                 return Ok(false);

@@ -13,6 +13,8 @@ use crate::sync::POLL_INTERVAL;
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(1);
 /// A cancel fails a read only after this long, so that a healthy read ends with PostgreSQL's own cancel error.
 pub const CANCEL_DELAY: Duration = Duration::from_millis(500);
+/// How long a read waits for an object that the store answers with server errors. They can be throttling or damage.
+const UNREADABLE_OBJECT_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// A set of pages that someone waits for.
 pub(super) trait PageRequest {
@@ -56,7 +58,7 @@ pub(super) fn fetch_requested_pages(
     let server = fetcher.get_server();
     let check_wait = build_wait_check(server, is_cancelled);
     let mut retry_delay = MIN_RETRY_DELAY;
-    let mut has_discarded_prefetches = false;
+    let (mut has_discarded_prefetches, mut first_unreadable_time) = (false, None);
     loop {
         let mut pages = request.list_missing_pages()?;
         let Some(&(awaited_key, _)) = pages.first() else { return Ok(()) };
@@ -73,7 +75,10 @@ pub(super) fn fetch_requested_pages(
         accept_result?;
         let Err(error) = fetch_result else { continue };
         check_wait().map_err(|reason| Error { message: format!("{reason} ({error})"), ..reason })?;
-        if matches!(error.kind, ErrorKind::Unavailable | ErrorKind::Fenced) {
+        let is_object_awaited = has_discarded_prefetches
+            && error.is_unreadable_object()
+            && first_unreadable_time.get_or_insert_with(Instant::now).elapsed() < UNREADABLE_OBJECT_TIMEOUT;
+        if is_object_awaited || matches!(error.kind, ErrorKind::Unavailable | ErrorKind::Fenced) {
             std::thread::sleep(retry_delay);
             retry_delay = POLL_INTERVAL.min(retry_delay * 2);
         } else if has_discarded_prefetches {

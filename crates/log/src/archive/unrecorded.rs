@@ -50,7 +50,7 @@ impl Archive {
     ) -> Result<Option<ArchiveRecord>> {
         for object in self.list_objects_after(min_lsn).await?.into_iter().rev() {
             let path = self.get_path(&object);
-            match self.build_continuation(log, current, object).await {
+            match self.build_continuation(log, current, object).await.map_err(Error::make_unreadable_retryable) {
                 Err(error) if !error.is_retryable() => tracing::warn!(%path, %error, "skipping an archive object"),
                 result => return result.map(Some),
             }
@@ -71,7 +71,7 @@ impl Archive {
 
     /// Returns `None` if an earlier release wrote the object of `root`, or if it is lost, which must not stop the branch.
     pub async fn load_source_epoch(&self, root: &ArchiveExtent) -> Result<Option<SourceEpoch>> {
-        match self.load_frame(root).await {
+        match self.load_frame(root).await.map_err(Error::make_unreadable_retryable) {
             Ok(contents) => Ok(postcard::from_bytes::<(u8, Root, SourceEpoch)>(&contents).ok().map(|frame| frame.2)),
             Err(error) if error.is_retryable() => Err(error),
             Err(_) => Ok(None),

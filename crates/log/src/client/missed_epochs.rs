@@ -158,7 +158,8 @@ impl LogClient {
         let address = ReplicaAddress { epoch: stored.key, base_lsn: record.end.get_lsn(), process: UNKNOWN_IDENTITY };
         for holder in &stored.holders {
             if let Some(chunk) = self.0.pool.read_chunks(&holder.node, address, address.base_lsn).await?.first() {
-                return match self.open_archive(record.branch).contradicts_chunk(record, chunk).await {
+                let result = self.open_archive(record.branch).contradicts_chunk(record, chunk).await;
+                return match result.map_err(Error::make_unreadable_retryable) {
                     // A lost object must not stop the branch.
                     Err(error) if !error.is_retryable() => Ok(false),
                     result => result,

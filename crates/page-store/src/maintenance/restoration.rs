@@ -103,7 +103,10 @@ pub(super) async fn find_damaged_index_copies(
     let Some(directory) = run.get_cached_directory() else { return Ok(damaged_copies) };
     for copy in Vec::from_iter(run.iterate_index_copies().filter(|copy| ids.contains(&copy.name.id))) {
         let copy_extent = Extent { branch: run.branch, object: copy.name, range: 0..copy.byte_count };
-        let stored_bytes = read_padded_extent(storage, &copy_extent).await?;
+        let stored_result = storage.read_stored_extent(&copy_extent, ReadClass::Background).await;
+        let may_be_intact = stored_result.as_ref().is_err_and(Error::is_unreadable_object);
+        let stored_bytes = pad_extent(stored_result, &copy_extent)?;
+        let mut is_complete = true;
         let partitions = copy.layer_indexes.clone().flat_map(|index| directory.iterate_layer_partitions(index));
         let (mut bytes, mut duplicated_indexes) = (Vec::new(), Vec::new());
         for partition in Vec::from_iter(partitions) {
@@ -112,6 +115,7 @@ pub(super) async fn find_damaged_index_copies(
             let section = stored_bytes.get(bytes.len()..bytes.len() + extent.range.len()).unwrap_or_default();
             let original = if is_intact(section) { None } else { Some(read_padded_extent(storage, &extent).await?) };
             let section = original.as_deref().filter(|original| is_intact(original)).unwrap_or(section);
+            is_complete &= is_intact(section);
             bytes.extend(section);
             if has_duplicated_keys(partition, duplicated_ranges) {
                 duplicated_indexes.push((extent, section.to_vec()));
@@ -121,6 +125,7 @@ pub(super) async fn find_damaged_index_copies(
         let stored_copies = stored_bytes.get(bytes.len()..).unwrap_or_default();
         if !stored_copies.is_empty() && decode_section(address, stored_copies).is_err() {
             let copies = read_original_blocks(storage, duplicated_indexes, duplicated_ranges).await?;
+            is_complete &= copies.is_some();
             append_block_copies(&mut bytes, copy.name.id, copies.unwrap_or_default())?;
         }
         // The section is intact, or its originals are damaged too.
@@ -128,7 +133,8 @@ pub(super) async fn find_damaged_index_copies(
             bytes.truncate(address.offset as usize);
             bytes.extend(stored_copies);
         }
-        if bytes != stored_bytes {
+        // The store may only be throttling a copy that has the last intact version of a section.
+        if bytes != stored_bytes && (is_complete || !may_be_intact) {
             let error =
                 Error::corruption(format!("index copy {} is damaged or missing", copy.name.get_path(run.branch)));
             damaged_copies.push(DamagedCopy { name: copy.name, contents: bytes.into(), error });
@@ -160,7 +166,11 @@ async fn read_original_blocks(
 
 /// Returns zeros for the bytes that a missing or truncated object lacks.
 async fn read_padded_extent(storage: &Storage, extent: &Extent) -> Result<Vec<u8>> {
-    let mut bytes = match storage.read_stored_extent(extent, ReadClass::Background).await {
+    pad_extent(storage.read_stored_extent(extent, ReadClass::Background).await, extent)
+}
+
+fn pad_extent(result: Result<Bytes>, extent: &Extent) -> Result<Vec<u8>> {
+    let mut bytes = match result {
         Err(error) if error.kind == ErrorKind::Corruption => Vec::new(),
         result => result?.into(),
     };
