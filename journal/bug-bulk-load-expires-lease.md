@@ -11,6 +11,11 @@
 Counting the lease from the acknowledgement was rejected, because a delayed reply would extend it beyond the server's grant. A connection for leases
 alone would share the link's queue, and renew the lease of a server whose fsync hangs.
 
-**Cost.** A new epoch needs four round trips to reach the full 8 MB.
+**Cost.** A new epoch needs four round trips to reach the full 8 MB. So does a lagging log server that a commit needs, if no earlier load has filled its window.
 
 **Test.** `bulk_load_on_slow_link_keeps_its_server`.
+
+`a_lagging_replica_catches_up_gradually_until_a_commit_needs_it` assumed that a new epoch sends 8 MB to a server that has acknowledged nothing, which is this
+bug. Its first correction allowed three more round trips, so it no longer showed that a needed server gets all that its link can carry at once. It has its
+original steps and assertions again, after a load that has filled every window. `a_commit_gets_the_whole_window_of_a_lagging_replica_whose_link_is_unmeasured`
+checks the bytes of each round trip without that load.

@@ -69,6 +69,16 @@ impl Writer {
         }
         self.advance_time(0);
     }
+
+    /// Every link shows that it carries the largest number of bytes in flight.
+    fn open_full_windows(&mut self) {
+        let end_lsn = (0..160).map(|_| self.append_record(100_000)).last().unwrap();
+        for _ in 0..6 {
+            self.acknowledge_chunks(&[0, 1, 2]);
+            self.advance_time(8_000);
+        }
+        assert_eq!(self.protocol.get_replicas().iter().map(|replica| replica.acknowledged_lsn).min(), Some(end_lsn));
+    }
 }
 
 #[test]
@@ -107,6 +117,7 @@ fn a_writer_with_suspended_commits_refuses_a_handover() {
 #[test]
 fn a_lagging_replica_catches_up_gradually_until_a_commit_needs_it() {
     let mut writer = Writer::new();
+    writer.open_full_windows();
     for _ in 0..140 {
         writer.append_record(100_000);
         writer.advance_time(2_000);
@@ -120,11 +131,31 @@ fn a_lagging_replica_catches_up_gradually_until_a_commit_needs_it() {
     let end_lsn = writer.append_record(100);
     writer.acknowledge_chunks(&[0, 2]);
     writer.advance_time(50_000);
-    // No time passes, so only the bytes in flight limit it. They double with each round trip.
-    for _ in 0..3 {
+    assert_eq!(writer.sent_lsns[0], end_lsn);
+}
+
+#[test]
+fn a_commit_gets_the_whole_window_of_a_lagging_replica_whose_link_is_unmeasured() {
+    const RECORD_BYTES: usize = 100_000;
+    let mut writer = Writer::new();
+    for _ in 0..140 {
+        writer.append_record(RECORD_BYTES);
+        writer.acknowledge_chunks(&[1, 2]);
+    }
+
+    // The second replica stops answering. No time passes after the stall, so pacing would send nothing.
+    writer.append_record(100);
+    writer.acknowledge_chunks(&[2]);
+    writer.advance_time(50_000);
+    let mut acknowledged_lsn = START.lsn;
+    for window_index in 0..4 {
+        let expected_bytes = (512 << 10) + (acknowledged_lsn - START.lsn);
+        let excess_bytes = (writer.sent_lsns[0] - acknowledged_lsn).checked_sub(expected_bytes);
+        let is_within_one_chunk = excess_bytes.is_some_and(|bytes| bytes < RECORD_BYTES as u64 + 1_000);
+        assert!(is_within_one_chunk, "window_index={window_index}, excess_bytes={excess_bytes:?}");
+        acknowledged_lsn = writer.sent_lsns[0];
         writer.acknowledge_chunks(&[0]);
     }
-    assert_eq!(writer.sent_lsns[0], end_lsn);
 }
 
 struct ScriptedSource(VecDeque<SourceEvent>, std::io::Stdin);
