@@ -1,5 +1,7 @@
 """Reports that call a function with the default volatility, which reads no table."""
 
+import time
+
 from reproductions.endpoints.replicas import CREATE_COUNTER, list_replicas
 from reproductions.harness import (
     assert_equal,
@@ -12,8 +14,10 @@ from reproductions.harness import (
     wait_until,
 )
 from reproductions.replicas.answers import start_database
+from reproductions.replicas.later_snapshots import commit_during_requests
 from reproductions.support.nodes import pause_processes
 from reproductions.support.sessions import get_process_title
+from reproductions.support.stock import create_shared_directory
 
 ROW_COUNT = 1_000_000
 REPORT = f"SELECT count(format_amount(amount)) FROM generate_series(1, {ROW_COUNT}) AS amount"
@@ -39,3 +43,30 @@ def check_report_with_formatting_function_needs_no_replay(context):
         run_statement(writer, "UPDATE counter SET value = 1")
         require_condition(not result.done(), f"the report of {ROW_COUNT=} rows ended before replay stopped")
         assert_equal("result of the report", result.result(60), [(ROW_COUNT,)])
+
+
+@define_case(timeout_seconds=120)
+def check_reading_expression_after_busy_loop_is_fresh(context):
+    """A function polls a file without a sleep, and then reads in an expression. Trigger: replay is paused during a commit."""
+    marker_path = create_shared_directory(context) / "marker"
+    expressions = ("read_stable()", "(xpath('//value/text()', table_to_xml('counter', false, false, '')))[1]::text")
+    statements = [
+        f"""CREATE FUNCTION read_{index}() RETURNS int LANGUAGE plpgsql AS $$ BEGIN
+            WHILE (pg_stat_file('{marker_path}', true)).size IS NULL LOOP END LOOP; RETURN {expression}; END $$"""
+        for index, expression in enumerate(expressions)
+    ]
+    create_reader = "CREATE FUNCTION read_stable() RETURNS int STABLE LANGUAGE sql AS 'SELECT value FROM counter'"
+    database, uri = start_database(context, 1, CREATE_COUNTER, create_reader, *statements)
+    requests = [(context.open_connection(uri), f"SELECT read_{index}()") for index in range(len(expressions))]
+    # A function's first call also prepares its plans, which waits.
+    marker_path.touch()
+    for request in requests:
+        run_statement(*request)
+    marker_path.unlink()
+    results = [start_thread(try_statement, *request) for request in requests]
+    condition = "state = 'active' AND query LIKE 'SELECT read%'"
+    with commit_during_requests(context, database, uri, len(requests), condition):
+        time.sleep(0.1)
+        marker_path.touch()
+        time.sleep(0.5)
+    assert_equal(f"results of {expressions}", [result.result(60) for result in results], [[(1,)]] * len(requests))

@@ -64,9 +64,9 @@ def read_last_value(connection, request):
 
 
 @contextlib.contextmanager
-def commit_during_requests(context, database, uri, request_count):
-    """Commit once request_count requests are in wait_for_file. With the fault, the replica does not replay that inside the block."""
-    count_waiting = "SELECT count(*) FROM pg_stat_activity WHERE wait_event = 'PgSleep'"
+def commit_during_requests(context, database, uri, request_count, condition="wait_event = 'PgSleep'"):
+    """Commit once request_count backends meet condition. With the fault, the replica does not replay that inside the block."""
+    count_waiting = f"SELECT count(*) FROM pg_stat_activity WHERE {condition}"
     is_waiting = wait_until(lambda: run_query(uri, count_waiting) == [(request_count,)], 30)
     require_condition(is_waiting, f"fewer than {request_count=} requests are waiting")
     processes = database.cluster.list_server_processes(list_replicas(database.cluster)[0])

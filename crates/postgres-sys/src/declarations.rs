@@ -589,7 +589,7 @@ declare_postgres_interface! {
         Port {
             sock: c_int, remote_host: *mut c_char, remote_port: *mut c_char, database_name: *mut c_char,
             user_name: *mut c_char, cmdline_options: *mut c_char, guc_options: *mut List, application_name: *mut c_char,
-            hba: *mut HbaLine
+            hba: *mut HbaLine, ssl: *mut SSL
         }
         PortalData {}
         PrepareStmt { query: *mut Node }
@@ -624,6 +624,7 @@ declare_postgres_interface! {
             xids: *mut TransactionId
         }
         SMgrRelationData {}
+        SSL {}
         SPIExecuteOptions { read_only: bool }
         SPIParseOpenOptions { read_only: bool }
         ScanKeyData {}

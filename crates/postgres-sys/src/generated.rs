@@ -744,6 +744,7 @@ impl Port {
     pub const guc_options: Field<Self, *mut List> = Field::new(408);
     pub const application_name: Field<Self, *mut c_char> = Field::new(416);
     pub const hba: Field<Self, *mut HbaLine> = Field::new(424);
+    pub const ssl: Field<Self, *mut SSL> = Field::new(576);
 }
 
 impl PrepareStmt {

@@ -43,7 +43,7 @@ thread_local! {
 }
 
 /// A transaction is open.
-fn may_read_database(function: Oid) -> bool {
+pub fn may_read_database(function: Oid) -> bool {
     // SAFETY: the second look-up follows only if the function exists.
     let (language, volatility) = unsafe {
         match sys::GetSysCacheOid(sys::PROCOID, sys::Anum_pg_proc_prolang, function as sys::Datum, 0, 0, 0) {

@@ -195,6 +195,7 @@ unsafe extern "C" fn observe_access(
     let is_function_call = access == sys::OAT_FUNCTION_EXECUTE && has_agent();
     if is_function_call {
         statement_start::admit_function_call();
+        replica::simple_expressions::record_function(object);
     }
     session_state::observe_access(access, object);
     catalog_changes::record_access(access, class, object);
@@ -270,6 +271,7 @@ extern "C" fn handle_transaction_event(event: sys::XactEvent, _: *mut c_void) {
     replication_commands::enable_slot_messages(event);
     advisory_locks::handle_transaction_event(event);
     replica::indexes::handle_transaction_event(event);
+    replica::simple_expressions::handle_transaction_event(event);
     replica::restrictions::limit_autovacuum();
     replica::admission::expire_read_index();
 }

@@ -10,6 +10,7 @@ use crate::errors::{FEATURE_NOT_SUPPORTED, raise_error};
 use crate::hooks::LIBRARY_IMPORTS;
 use crate::interception::libraries::list_loaded_objects;
 use crate::postgres::{borrow_text, sys};
+use crate::snapshot_calls::PLPGSQL_IMPORTS;
 
 type OpenFunction = unsafe extern "C" fn(*const c_char, c_int) -> *mut c_void;
 
@@ -62,10 +63,13 @@ unsafe extern "C" fn open_server_library(path: *const c_char, flags: c_int) -> *
     let previous_addresses: Vec<_> = list_loaded_objects().iter().map(|object| object.base_address).collect();
     // SAFETY: the arguments are PostgreSQL's.
     let handle = unsafe { find_libc_implementation()(path, flags) };
+    let own_imports = if path_text.ends_with(b"/plpgsql.so") { PLPGSQL_IMPORTS } else { &[] };
     // The new objects are the library and its dependencies.
     let result = (list_loaded_objects().into_iter())
         .filter(move |object| !previous_addresses.contains(&object.base_address))
-        .try_for_each(|object| LIBRARY_IMPORTS.iter().try_for_each(|imports| object.intercept_imports(imports, &[])));
+        .try_for_each(|object| {
+            [own_imports].iter().chain(&LIBRARY_IMPORTS).try_for_each(|imports| object.intercept_imports(imports, &[]))
+        });
     if let Err(error) = result {
         raise_error(sys::FATAL, FEATURE_NOT_SUPPORTED, format!("cannot intercept a library's imports: {error}"));
     }

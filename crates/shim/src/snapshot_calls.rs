@@ -5,6 +5,7 @@
 use crate::direct_reads::{check_new_snapshot, enter_expression, leave_expression};
 use crate::interception::{Call, Interception, define_interceptions};
 use crate::lease::check_snapshot_lease;
+use crate::replica::{later_snapshots, simple_expressions};
 use crate::server::find_server;
 
 pub static IMPORTS: &[Interception] = define_interceptions! {
@@ -13,8 +14,22 @@ pub static IMPORTS: &[Interception] = define_interceptions! {
     initialize_simple_expression => [ExecInitExprWithParams],
 };
 
+/// PL/pgSQL gets these before `IMPORTS`. Its only call of the function is for a simple expression.
+pub static PLPGSQL_IMPORTS: &[Interception] = define_interceptions! {
+    take_expression_snapshot => [GetTransactionSnapshot],
+};
+
 fn take_snapshot(call: Call) -> usize {
-    crate::replica::later_snapshots::prepare_snapshot();
+    later_snapshots::prepare_snapshot();
+    take_checked_snapshot(call)
+}
+
+fn take_expression_snapshot(call: Call) -> usize {
+    later_snapshots::prepare_expression_snapshot();
+    take_checked_snapshot(call)
+}
+
+fn take_checked_snapshot(call: Call) -> usize {
     let snapshot = call.run_original();
     if find_server().is_some() {
         check_snapshot_lease();
@@ -31,7 +46,7 @@ fn pop_snapshot(call: Call) -> usize {
 
 fn initialize_simple_expression(call: Call) -> usize {
     enter_expression();
-    let result = call.run_original();
+    let result = simple_expressions::run_initialization(|| call.run_original());
     leave_expression();
     result
 }

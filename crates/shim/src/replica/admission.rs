@@ -67,7 +67,7 @@ pub fn admit_input(socket: c_int, byte_count: u64, has_loan: bool) {
     let admitted_count = ADMITTED_BYTE_COUNT.take();
     if has_loan {
         hold_back_input();
-    } else if byte_count <= admitted_count && ADMISSION_TIME.get().is_some() && !HAS_FINISHED_STATEMENT.get() {
+    } else if byte_count <= admitted_count && !needs_read_index() {
         ADMITTED_BYTE_COUNT.set(admitted_count - byte_count);
     } else {
         // SAFETY: PostgreSQL never closes the socket.
@@ -118,13 +118,31 @@ fn serves_replica_client() -> bool {
 /// Tells whether a new snapshot must follow `renew_read_index`.
 pub fn needs_read_index() -> bool {
     serves_replica_client()
-        && (HAS_FINISHED_STATEMENT.get()
-            || ADMISSION_TIME.get().is_none_or(|time| time.elapsed() >= MAX_READ_INDEX_AGE))
+        && (has_expired_read_index() || ADMISSION_TIME.get().is_some_and(|time| time.elapsed() >= MAX_READ_INDEX_AGE))
+}
+
+/// Tells whether more than the read index's age requires a new one.
+pub fn has_expired_read_index() -> bool {
+    HAS_FINISHED_STATEMENT.get() || ADMISSION_TIME.get().is_none()
 }
 
 /// Waits inside a request. The caller can raise an error, and take a lock.
 pub fn renew_read_index() {
     wait_for_read_index(ADMISSION_TIME.get().map(|time| time + MAX_POSTPONED_AGE));
+    accept_invalidations();
+}
+
+/// Like `renew_read_index`, but it never waits for replay that waits for a lock. Returns whether a snapshot can follow.
+pub fn try_renew_read_index() -> bool {
+    let previous_time = ADMISSION_TIME.get();
+    wait_for_read_index(Some(Instant::now() + ADMISSION_TIMEOUT));
+    accept_invalidations();
+    ADMISSION_TIME.get() != previous_time
+        || previous_time.is_some_and(|time| time.elapsed() < MAX_POSTPONED_AGE)
+        || !serves_replica_client()
+}
+
+fn accept_invalidations() {
     // SAFETY: a lock's acquisition does the same. A transaction that has its locks would otherwise keep its cached plans.
     unsafe {
         if sys::IsTransactionState() {

@@ -4,7 +4,7 @@
 //!
 //! |Snapshot of|Waits at|
 //! |---|---|
-//! |A later statement of a query string or a pipeline|The previous `CommandComplete` or `ReadyForQuery`|
+//! |A later statement of a query string or a pipeline|The previous statement's or message's last reply, or `ReadyForQuery`|
 //! |A query or an expression in a procedural language or in C|The library's call of SPI or `GetTransactionSnapshot`|
 //! |A statement in a volatile SQL function|The function's call, and the end of its previous statement|
 
@@ -12,14 +12,19 @@
 
 use std::cell::Cell;
 use std::ffi::c_char;
+use std::hash::{DefaultHasher, Hasher};
 use std::ptr::with_exposed_provenance;
 use std::sync::OnceLock;
 
 use branchline_types::Result;
 
 use super::admission::{
-    admit_buffered_request, expire_read_index, needs_read_index, record_statement_end, renew_read_index,
+    admit_buffered_request, expire_read_index, has_expired_read_index, needs_read_index, record_statement_end,
+    renew_read_index, try_renew_read_index,
 };
+use super::received_input::{count_received_bytes, peek_message};
+use super::simple_expressions::has_reading_expression;
+use crate::errors::{SERIALIZATION_FAILURE, raise_error};
 use crate::interception::builtins::intercept_builtins;
 use crate::interception::{Call, Interception, define_checks};
 use crate::postgres::sys::{self, Oid, PlannedStmt};
@@ -27,8 +32,16 @@ use crate::postgres::{borrow_text, has_fixed_snapshot, read_global};
 use crate::protocol_messages::{COMMAND_COMPLETE, READY_FOR_QUERY};
 use crate::server::get_server;
 
+const PARSE_COMPLETE: u8 = b'1';
 const BIND_COMPLETE: u8 = b'2';
+const EMPTY_QUERY_RESPONSE: u8 = b'I';
+const FUNCTION_CALL_RESPONSE: u8 = b'V';
+const NO_DATA: u8 = b'n';
 const PORTAL_SUSPENDED: u8 = b's';
+const ROW_DESCRIPTION: u8 = b'T';
+const BIND: u8 = b'B';
+const DESCRIBE: u8 = b'D';
+const EXECUTE: u8 = b'E';
 const SYNC: u8 = b'S';
 const TERMINATE: u8 = b'X';
 const SYNC_MESSAGE_BYTES: i64 = 5;
@@ -53,6 +66,8 @@ thread_local! {
     static HAS_LATER_TEXT: Cell<Option<(*const c_char, bool)>> = const { Cell::new(None) };
     /// The current request uses the extended protocol.
     static HAS_BOUND_PORTAL: Cell<bool> = const { Cell::new(false) };
+    /// The read index is too old for the next `Bind`, unless that continues the statement with this text.
+    static BINDABLE_TEXT_HASH: Cell<Option<u64>> = const { Cell::new(None) };
 }
 
 /// Runs in a replica's postmaster.
@@ -70,6 +85,13 @@ fn observe_clock(_: &Call) {
 pub fn prepare_snapshot() {
     if needs_read_index() && !has_fixed_snapshot() {
         renew_read_index();
+    }
+}
+
+/// A report that only formats its values must not depend on replay.
+pub fn prepare_expression_snapshot() {
+    if has_reading_expression() || has_expired_read_index() {
+        prepare_snapshot();
     }
 }
 
@@ -174,19 +196,52 @@ pub unsafe fn record_statement(plan: *mut PlannedStmt, text: *const c_char) {
     }
 }
 
-/// Returns the type of the next message, if PostgreSQL has received it. One that is still in the socket waits in `recv`.
-fn peek_message() -> Option<u8> {
-    // SAFETY: with buffered data, both functions only read variables.
-    unsafe { (sys::pq_buffer_remaining_data() > 0).then(|| sys::pq_peekbyte() as u8) }
-}
-
-/// Runs after each message to the client.
+/// Runs after each message to the client. The last reply to any message that can take time precedes the next one's snapshot.
 pub fn observe_reply(tag: u8, body: &[u8]) {
     match tag {
-        BIND_COMPLETE => HAS_BOUND_PORTAL.set(true),
+        PARSE_COMPLETE if needs_read_index() && peek_message() == Some(BIND) => prepare_binding(),
+        BIND_COMPLETE => finish_binding(),
+        PARSE_COMPLETE | EMPTY_QUERY_RESPONSE => finish_preparation(),
+        // A simple query also sends a description, before its rows.
+        ROW_DESCRIPTION | NO_DATA if read_global!(debug_query_string).is_null() => finish_preparation(),
         COMMAND_COMPLETE | PORTAL_SUSPENDED => finish_statement(body),
+        FUNCTION_CALL_RESPONSE => {
+            record_statement_end();
+            prepare_next_message(true);
+        }
         READY_FOR_QUERY => finish_request(body),
         _ => {}
+    }
+}
+
+fn hash_statement_text() -> u64 {
+    let mut hasher = DefaultHasher::new();
+    // SAFETY: the text lives as long as the message.
+    hasher.write(unsafe { borrow_text(read_global!(debug_query_string)) });
+    hasher.finish()
+}
+
+/// The `Bind` is usually for the statement that has just been parsed, which needs no new read index. Its locks must therefore not
+/// deadlock with replay, as after a wait for the first of two commands on its table.
+fn prepare_binding() {
+    if !has_fixed_snapshot() && !try_renew_read_index() {
+        BINDABLE_TEXT_HASH.set(Some(hash_statement_text()));
+    }
+}
+
+fn finish_binding() {
+    HAS_BOUND_PORTAL.set(true);
+    if BINDABLE_TEXT_HASH.take().is_some_and(|hash| hash != hash_statement_text()) {
+        let message = "the read replica cannot take a fresh snapshot while its replay waits for a lock";
+        raise_error(sys::ERROR, SERIALIZATION_FAILURE, message.to_owned());
+    }
+    finish_preparation();
+}
+
+/// `Describe` takes no snapshot, and the statement of an `Execute` has begun with its `Bind`. Both have replies of their own.
+fn finish_preparation() {
+    if needs_read_index() && !matches!(peek_message(), Some(DESCRIBE | EXECUTE)) {
+        prepare_next_message(false);
     }
 }
 
@@ -196,15 +251,27 @@ fn finish_statement(body: &[u8]) {
     if !matches!(body, b"BEGIN\0" | b"START TRANSACTION\0" | b"SET\0") {
         record_statement_end();
     }
-    if !needs_read_index() {
-        return;
+    match has_later_text {
+        Some(true) => prepare_next_statement(),
+        _ => prepare_next_message(has_later_text.is_some() && !HAS_BOUND_PORTAL.get()),
     }
-    // SAFETY: both functions only read variables.
-    let (is_in_block, buffered_count) = unsafe { (sys::IsTransactionBlock(), sys::pq_buffer_remaining_data()) };
-    let is_query_message = has_later_text.is_some() && !HAS_BOUND_PORTAL.get();
-    let ends_request = !is_in_block && (is_query_message || peek_message() == Some(SYNC));
-    let has_later_statement = has_later_text == Some(true) || (buffered_count > SYNC_MESSAGE_BYTES && !ends_request);
-    if has_later_statement && !(is_in_block && has_fixed_snapshot()) {
+}
+
+fn is_in_transaction_block() -> bool {
+    // SAFETY: it only reads a variable.
+    unsafe { sys::IsTransactionBlock() }
+}
+
+/// Waits unless `recv` or `finish_request` will. With `is_whole_request`, `ReadyForQuery` follows without a `Sync`.
+fn prepare_next_message(is_whole_request: bool) {
+    let ends_request = || !is_in_transaction_block() && (is_whole_request || peek_message() == Some(SYNC));
+    if needs_read_index() && count_received_bytes() > SYNC_MESSAGE_BYTES && !ends_request() {
+        prepare_next_statement();
+    }
+}
+
+fn prepare_next_statement() {
+    if needs_read_index() && !(is_in_transaction_block() && has_fixed_snapshot()) {
         renew_read_index();
     }
 }
@@ -214,6 +281,7 @@ fn finish_statement(body: &[u8]) {
 fn finish_request(status: &[u8]) {
     HAS_LATER_TEXT.set(None);
     HAS_BOUND_PORTAL.set(false);
+    BINDABLE_TEXT_HASH.set(None);
     if status == b"I" && needs_read_index() && peek_message().is_some_and(|tag| tag != TERMINATE) {
         crate::session_state::flush_messages();
         admit_buffered_request();

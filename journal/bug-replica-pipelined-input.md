@@ -1,0 +1,20 @@
+# Pipelined reads on a replica were stale behind a TLS buffer or a slow preparation
+
+**Found by** a model-run test of the replicas (TLS), and a reading of the code (`Bind`).
+
+**Symptom.** A pipelined statement missed a commit that was acknowledged while the previous message ran. It needed a statement that ended at byte 8192 of a TLS
+record, or a slow `Parse`, `Bind` or fast-path call.
+
+**Cause.** The shim assumed that input outside PostgreSQL's 8 kB buffer would still pass `recv`, but OpenSSL keeps the rest of a record. And it
+renewed the read index only at `CommandComplete`, which those messages do not send.
+
+**Fix.** Received input includes `SSL_pending`. The last reply of every message that can take time applies one rule: wait if the read index is too old and
+received input can take a snapshot. `recv` uses the same test of the age.
+
+A `Bind` right after a `Parse` is nearly always the same statement, but only its first byte can be inspected. A wait there would deadlock with the second of
+two commands that lock the statement's table. So it ends while replay waits for a lock, and the `Bind` then fails with 40001 if its text is another.
+
+**Cost.** A `Parse` of over 10 ms adds one wait to its request.
+
+**Tests.** `pipelined_read_at_receive_buffer_boundary_is_fresh`, `pipelined_read_behind_slow_preparation_is_fresh`,
+`slow_parse_beside_blocked_replay_precedes_no_stale_read`.
