@@ -15,7 +15,7 @@ The first version ended connections without any fault, as a model-run test of th
 So a local gateway now logs in by the branch's own route, and prepares an empty statement with those types. Its own statements are sealed, so it
 ends the connection if a conversion has changed.
 And the types are described as soon as the route has left, before the previous branch can be deleted. `composite_parameter_survives_return_through_local_gateway`
-passes. `composite_parameter_survives_move_and_deletion` still fails, because a deletion right after the move can overtake those logins. The move would have to wait for them.
+passes. A deletion could still [overtake those logins](bug-deletion-overtakes-type-description.md).
 Describing them whenever a session gives up its backend was rejected, because a later change would be missed.
 
 **Cost.** Such a move waits up to 20 s for the previous branch, and starts its server if that is stopped. A first limit of 2 s lost the race with the

@@ -1,8 +1,11 @@
 """Sessions that stay on the primary because their default isolation level is SERIALIZABLE."""
 
+import time
+
 from reproductions.endpoints.replicas import CREATE_COUNTER, IS_REPLICA, list_replicas
 from reproductions.harness import (
     assert_equal,
+    assert_true,
     define_case,
     require_condition,
     run_query,
@@ -59,3 +62,24 @@ def check_idle_serializable_sessions_leave_fallback_to_others(context):
     with pause_processes([process for process in processes if "startup" in get_process_title(process)]):
         run_query(database.writes_uri, "UPDATE counter SET value = 1")
         assert_equal("result during the lag", try_query(uri, READ, timeout_seconds=8), [(1,)])
+
+
+@define_case(timeout_seconds=180)
+def check_serializable_database_setting_keeps_sessions_on_the_primary(context):
+    """An endpoint gets a replica. Trigger: database update --set makes serializable the default. Control: repeatable read."""
+    database, uri = start_database(context, 0, CREATE_COUNTER)
+    level = "serializable" if context.should_inject_fault else "repeatable read"
+    query = "SELECT value, current_setting('transaction_isolation') FROM counter"
+    # Its backend reads the setting only with its next request.
+    idle_session = context.open_connection(uri)
+    database.cluster.require_command("database", "update", "shop", "--set", f"default_transaction_isolation={level}")
+    require_condition(wait_until(lambda: run_query(uri, query) == [(0, level)], 30), f"the default is not {level=}")
+    later_session, movable_session = context.open_connection(uri), context.open_connection(uri)
+    run_statement(movable_session, "SET default_transaction_isolation = 'read committed'")
+    database.cluster.require_command("endpoint", "update", "shop", "reports", "--replicas", 1)
+    has_moved = wait_until(lambda: run_statement(movable_session, f"SELECT {IS_REPLICA}")[0][0], 60)
+    assert_true(has_moved, "movable_session stayed on the primary")
+    for _ in range(10):
+        time.sleep(0.2)
+        results = [try_statement(session, query) for session in (idle_session, later_session)]
+        assert_equal("results of idle_session and later_session", results, [[(0, level)]] * 2)

@@ -8,6 +8,7 @@ use branchline_types::{BranchId, Error, Result, ScheduledJobs, Timestamp};
 
 use crate::api::{CreateBranch, MAIN_BRANCH, Target, WRITES_BRANCH};
 use crate::controller::Controller;
+use crate::departing_connections::wait_for_departures;
 use crate::limits::{MAX_TTL_SECONDS, validate_cache_bytes};
 use crate::records::{BranchSizeRecord, ReplacedLoginsRecord};
 use crate::request::RequestId;
@@ -184,6 +185,7 @@ pub async fn build_tombstone(
             database.name, endpoint.name
         )));
     }
+    wait_for_departures(controller, branch.id, &endpoints).await;
     Ok(Transaction::new()
         .require_unchanged(branch)
         .put_record(&BranchRecord { deleted_at: Some(controller.clock.get_time()), ..branch.value.clone() })

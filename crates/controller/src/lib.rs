@@ -27,6 +27,7 @@ mod computes;
 mod controller;
 mod database_deletion;
 mod databases;
+mod departing_connections;
 mod dependencies;
 mod dependency_checks;
 mod drain_progress;

@@ -76,6 +76,7 @@ pub fn build_router(gateway: Arc<Gateway>) -> RpcRouter<Arc<Gateway>> {
     RpcRouter::new(gateway)
         .add_handler(|gateway, call| forward_call(gateway, call, Gateway::prepare_route))
         .add_handler(|gateway, call| forward_call(gateway, call, Gateway::sync_route))
+        .add_handler(|gateway, call| forward_call(gateway, call, Gateway::wait_for_final_types))
         .add_handler(Gateway::sync_drain)
         .add_handler(|gateway, call| async move {
             if let Some(cluster) = gateway.upstream.find_cluster() {

@@ -75,6 +75,10 @@ impl SessionRoute {
         self.update_member(|member| (member.is_pinned, member.needs_primary) = (is_pinned, needs_primary));
     }
 
+    pub fn needs_primary(&self) -> bool {
+        self.member.as_ref().is_some_and(|member| member.lock().needs_primary)
+    }
+
     pub fn describe_wait(&self) -> &'static str {
         match self.member.as_ref().is_some_and(|member| member.lock().is_registered) {
             true => "no replica is available, and the primary takes no further connection of this endpoint",

@@ -68,6 +68,8 @@ pub struct Progress {
     pub is_restoration_unconfirmed: bool,
     /// One of the session's backends was terminated, so it must not continue on another.
     pub is_terminated: bool,
+    /// The session is leaving this branch, which has yet to describe the composite type of a statement's parameter.
+    pub undescribed_branch: Option<BranchId>,
     /// The session has ended with an error.
     pub has_failed: bool,
 }
@@ -210,7 +212,8 @@ pub struct Registration<'a> {
 impl Drop for Registration<'_> {
     fn drop(&mut self) {
         self.registry.sessions.lock().remove(&self.cancel_key);
-        self.registry
-            .update_progress(&self.handle, |progress| (progress.target, progress.is_listening) = (None, false));
+        self.registry.update_progress(&self.handle, |progress| {
+            (progress.target, progress.is_listening, progress.undescribed_branch) = (None, false, None)
+        });
     }
 }

@@ -172,6 +172,16 @@ impl ForwardedCall for AttachListeners {
     }
 }
 
+impl ForwardedCall for WaitForFinalTypes {
+    fn get_scope(&self) -> (DatabaseId, Duration) {
+        (self.branch.get_database(), Self::TIMEOUT)
+    }
+
+    fn merge_response(&self, is_pending: &mut bool, _: &Attachment, response: Result<bool>) {
+        *is_pending |= response.unwrap_or(false);
+    }
+}
+
 macro_rules! forward_notifications {
     ($($call:ty: |$value:ident| $scope:expr;)*) => {
         $(impl ForwardedCall for $call {

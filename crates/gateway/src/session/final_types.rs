@@ -4,15 +4,17 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use branchline_session_protocol::{INTERNAL_STATEMENT, PreparedStatement, TypeDescription};
-use branchline_types::Error;
-use tokio::time::timeout;
+use branchline_rpc::calls::gateway::WaitForFinalTypes;
+use branchline_session_protocol::{INTERNAL_STATEMENT, SessionState, TypeDescription};
+use branchline_types::{BranchId, Error, Result};
+use tokio::time::{Instant, timeout};
 
 use super::{Departure, Session};
 use crate::Gateway;
 use crate::backend::{Backend, InternalRequests};
 use crate::directory::{Route, SessionRoute, Target};
 use crate::protocol::{SqlError, SqlResult, request};
+use crate::registry::{Progress, SessionHandle};
 
 /// The old backend can be hung.
 const TYPE_DESCRIPTION_TIMEOUT: Duration = Duration::from_secs(2);
@@ -22,22 +24,42 @@ const PREVIOUS_BRANCH_TIMEOUT: Duration = Duration::from_secs(20);
 impl Departure {
     /// Tells whether `route` has left the branch, which can be deleted while the session waits for its next server.
     pub(super) fn are_final_types_due(&self, gateway: &Gateway, route: &Route) -> bool {
-        self.has_unverified_parameter_type()
+        self.find_undescribed_branch().is_some()
             && gateway.directory.find_branch(route).is_some_and(|branch| branch != self.target.branch)
     }
 
-    /// Only a type with fields can change how it converts a value.
-    fn has_unverified_parameter_type(&self) -> bool {
-        let has_unverified_type = |statement: &PreparedStatement| {
-            let mut types = statement.parameter_types.iter().filter_map(|type_id| statement.types.get(type_id));
-            types
-                .any(|known| known.field_count.is_some() && !known.is_final && known.branch == Some(self.target.branch))
+    /// Returns the branch that must describe a parameter's type before the session can move to another.
+    pub(super) fn find_undescribed_branch(&self) -> Option<BranchId> {
+        Some(self.target.branch).filter(|branch| !self.has_final_types && has_unverified_type(&self.state, *branch))
+    }
+}
+
+/// Only a type with fields can change how it converts a value.
+pub(super) fn has_unverified_type(state: &SessionState, branch: BranchId) -> bool {
+    state.statements.values().any(|statement| {
+        let mut types = statement.parameter_types.iter().filter_map(|type_id| statement.types.get(type_id));
+        types.any(|known| known.field_count.is_some() && !known.is_final && known.branch == Some(branch))
+    })
+}
+
+impl Gateway {
+    pub(crate) async fn wait_for_final_types(self: Arc<Self>, call: WaitForFinalTypes) -> Result<bool> {
+        let is_pending = |handle: &SessionHandle, progress: &Progress| {
+            matches!(*handle.route, Route::Endpoint(_)) && progress.undescribed_branch == Some(call.branch)
         };
-        !self.has_final_types && self.state.statements.values().any(|statement| has_unverified_type(statement))
+        let deadline = Instant::now() + WaitForFinalTypes::TIMEOUT;
+        Ok(!self.registry.wait_for_sessions(call.branch.get_database(), deadline, is_pending).await.is_empty())
     }
 }
 
 impl Session<'_> {
+    /// The deletion of `branch` waits until the session publishes another value.
+    pub(super) fn publish_undescribed_branch(&self, branch: Option<BranchId>) {
+        if self.handle.progress.lock().undescribed_branch != branch {
+            self.gateway.registry.update_progress(self.handle, |progress| progress.undescribed_branch = branch);
+        }
+    }
+
     /// Must precede a move to another branch. It fails if a parameter's type can have changed unnoticed.
     pub(super) async fn describe_final_types(&self, departure: &mut Departure) -> SqlResult<()> {
         let has_types = departure.state.statements.values().any(|statement| !statement.types.is_empty());
@@ -45,12 +67,13 @@ impl Session<'_> {
         if let Some(mut backend) = departure.backend.take_if(|_| can_ask) {
             if let Ok(Ok(())) = timeout(TYPE_DESCRIPTION_TIMEOUT, backend.describe_final_types()).await {
                 (departure.state.statements, departure.has_final_types) = (backend.state.statements, true);
+                self.publish_undescribed_branch(None);
                 return Ok(());
             }
             self.handle.observe_backend(&mut backend).await;
             self.handle.check_termination()?;
         }
-        if departure.has_unverified_parameter_type() {
+        if departure.find_undescribed_branch().is_some() {
             let build_error = |cause: SqlError| {
                 self.build_move_error(format!(
                     "its previous branch cannot describe a parameter's composite type: {cause}"
@@ -59,6 +82,7 @@ impl Session<'_> {
             let described = timeout(PREVIOUS_BRANCH_TIMEOUT, self.describe_on_new_backend(departure)).await;
             let types = described.unwrap_or_else(|_| Err(Error::unavailable("no server answers").into()));
             self.apply_final_types(departure, &types.map_err(build_error)?)?;
+            self.publish_undescribed_branch(None);
         }
         Ok(())
     }

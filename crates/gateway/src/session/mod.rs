@@ -18,6 +18,7 @@ use std::time::Duration;
 use branchline_session_protocol::{BlockingReason, SessionState};
 use tokio::time::{Instant, sleep, timeout_at};
 
+use self::final_types::has_unverified_type;
 pub use self::idle_moves::IdleMoveSchedule;
 use self::interrupting::CANCEL_INTERVAL;
 use self::replicas::LostRequest;
@@ -52,6 +53,8 @@ pub struct Session<'a> {
     lost_request: Option<LostRequest>,
     /// Another server of the endpoint has refused the session, as after a change of its role's password.
     was_balancing_refused: bool,
+    /// A replica has shown that the session's default isolation level is `serializable`. The state lacks a server's own settings.
+    has_serializable_server_default: bool,
 }
 
 /// What a session keeps of the backend that it leaves.
@@ -112,6 +115,7 @@ impl<'a> Session<'a> {
             replaced_deadline: None,
             lost_request: None,
             was_balancing_refused: false,
+            has_serializable_server_default: false,
         }
     }
 
@@ -190,6 +194,9 @@ impl<'a> Session<'a> {
                 return Err(self.build_move_error(BlockingReason::ReplicationConnection));
             }
             let must_move = !is_on_target && !self.handle.is_replication;
+            self.publish_undescribed_branch(
+                Some(backend.target.branch).filter(|branch| must_move && has_unverified_type(&backend.state, *branch)),
+            );
             let must_end = self.gateway.must_evict(self.handle);
             let hold = swap.hold.as_ref().map(|(hold, _)| &**hold).filter(|_| !self.handle.is_replication);
             let is_reader = {

@@ -6,6 +6,7 @@ use std::time::Duration;
 use branchline_session_protocol::LOGIN_IDENTITY_PARAMETER;
 use tokio::time::{Instant, sleep, timeout};
 
+use super::replicas::SHOW_DEFAULT_ISOLATION;
 use super::{Departure, Session};
 use crate::backend::{Backend, InternalRequests};
 use crate::directory::{Route, SessionRoute, Target};
@@ -23,6 +24,7 @@ impl Session<'_> {
         if departure.backend.is_none() {
             self.check_movable(&departure, None)?;
         }
+        self.publish_undescribed_branch(departure.find_undescribed_branch());
         let is_in_transaction = self.relay.tracker.is_in_transaction();
         let branch_route = SessionRoute::create_for_primary(Route::Branch(departure.target.branch));
         let must_follow_branch = is_in_transaction && self.can_follow_branch(&departure.target);
@@ -186,6 +188,8 @@ impl Session<'_> {
             Err(error) if error.is_transient() || error.has_code(sqlstate::TOO_MANY_CONNECTIONS) => {
                 return Ok(Err(error));
             }
+            // The next target is the primary.
+            Err(error) if target.is_replica && self.handle.route.needs_primary() => return Ok(Err(error)),
             Err(error) => {
                 return self.cancel_balancing(departure, target).map(Ok).ok_or_else(|| self.report_refusal(&error));
             }
@@ -232,8 +236,17 @@ impl Session<'_> {
             backend.peer.send_messages(&requests.messages).await?;
             self.relay.restoration_batch_count = requests.batch_count;
         } else {
+            let leaves_primary = target.is_replica && !departure.target.is_replica;
+            if leaves_primary {
+                requests.put_query(SHOW_DEFAULT_ISOLATION);
+            }
             let restoration = async {
-                self.observe_client(backend.run_requests(&requests), || ()).await?.check_success()?;
+                let mut result = self.observe_client(backend.run_requests(&requests), || ()).await?;
+                let values = std::mem::take(&mut result.values);
+                result.check_success()?;
+                if leaves_primary {
+                    self.check_default_isolation(&values)?;
+                }
                 self.repeat_unreported_requests(&mut backend).await
             };
             let result = restoration.await;

@@ -11,6 +11,8 @@ use crate::directory::{SessionRoute, Target};
 use crate::protocol::{SqlError, SqlResult, sqlstate};
 use crate::relay::build_refusal_error;
 
+pub(super) const SHOW_DEFAULT_ISOLATION: &[u8] = b"/* branchline session state */ SHOW default_transaction_isolation";
+
 /// The last request that a lost replica left unanswered.
 pub(super) struct LostRequest {
     /// Where it starts in the client's stream.
@@ -51,10 +53,19 @@ impl Session<'_> {
         }
         let contains =
             |text: &[u8], part: &[u8]| text.windows(part.len()).any(|found| found.eq_ignore_ascii_case(part));
-        self.login
-            .parameters
-            .iter()
-            .any(|(name, value)| (name.eq_ignore_ascii_case(NAME) || name == b"options") && contains(value, VALUE))
+        self.has_serializable_server_default
+            || (self.login.parameters.iter())
+                .any(|(name, value)| (name.eq_ignore_ascii_case(NAME) || name == b"options") && contains(value, VALUE))
+    }
+
+    /// Fails if `values`, the answer to [`SHOW_DEFAULT_ISOLATION`] on a replica, show that the session needs the primary.
+    pub(super) fn check_default_isolation(&mut self, values: &[String]) -> SqlResult<()> {
+        self.has_serializable_server_default = values == ["serializable"];
+        if !self.has_serializable_server_default {
+            return Ok(());
+        }
+        self.handle.route.set_pinned(false, true);
+        Err(SqlError::create_fatal(sqlstate::FEATURE_NOT_SUPPORTED, "the default isolation level is serializable"))
     }
 
     /// Returns the session's previous backend after `target` has refused a move that may only have balanced the load.

@@ -29,6 +29,18 @@ pub struct SyncRoute {
 }
 define_call!(SyncRoute => ());
 
+/// Waits until no connection of an endpoint that has left `branch` needs it to describe the types of its prepared
+/// statements. Returns whether one still does after [`Self::TIMEOUT`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct WaitForFinalTypes {
+    pub branch: BranchId,
+}
+define_call!(WaitForFinalTypes => bool);
+
+impl WaitForFinalTypes {
+    pub const TIMEOUT: Duration = Duration::from_millis(250);
+}
+
 /// Returns once the gateway sends no new login for the branch `name` to `previous_branch`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct SyncBranchName {

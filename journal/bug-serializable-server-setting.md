@@ -1,0 +1,14 @@
+# A serializable server setting kept no session on the primary
+
+**Found by** a reading of the fix for [serializable sessions](bug-serializable-session-moves-to-replica.md).
+
+**Symptom.** After `database update --set default_transaction_isolation=serializable`, sessions moved to their endpoint's first replica, and failed there with 0A000.
+
+**Cause.** A session's reported state lacks the server's own settings.
+
+**Fix.** The restoration of a session that leaves a primary for a replica ends with `SHOW default_transaction_isolation`. With `serializable`, the gateway
+closes that backend and keeps the session on the primary. A report by the primary's backend was rejected, because an idle one has not yet read a changed setting.
+
+**Cost.** One unused login on a replica for each such session.
+
+**Test.** `serializable_database_setting_keeps_sessions_on_the_primary`.
