@@ -16,7 +16,7 @@ made the move take 60 s instead of 11 s, or fail. The agent now merges one hash 
 The second version fell back to all schemas. With 1,000 tenant schemas and one trigger function, that related every table to every sequence, and the move failed.
 The agent now also searches the function's `SET search_path`, and falls back only to a name that at most 8 schemas have.
 
-A sequence whose name a function computes, or that the application chooses, has no trace in the catalogs. It continues correctly itself, and is only listed.
+A sequence whose name a function computes, or that the application chooses, has no trace in the catalogs. [A later rule](bug-unnoticed-sequence-switches.md) covers some of those.
 
 **Cost.** A new refusal, which `setval` ends, and a scan of the users' functions in each read of the sequences.
 

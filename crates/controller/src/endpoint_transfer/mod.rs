@@ -8,6 +8,7 @@ mod dropped_databases;
 mod logins;
 mod reader;
 mod sequence_positions;
+mod sequence_replacements;
 mod sequences;
 mod writes;
 

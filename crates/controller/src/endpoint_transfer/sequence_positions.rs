@@ -5,13 +5,12 @@ use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use branchline_metadata::records::UnmatchedSequence;
 use branchline_rpc::calls::endpoint_state::{DatabaseSequences, Sequence, SequenceAdvance};
 use branchline_rpc::calls::history::FormerNames;
-use branchline_types::{CatalogText, Error, Result, SequenceRewind};
+use branchline_types::{CatalogText, Error, SequenceRewind};
 
 /// The OID counter wraps around, so only this many OIDs after a fork's counter count as newer than the fork.
 const MAX_UNSHARED_OID_COUNT: u32 = 1 << 30;
 /// A new server starts a sequence at most this many steps after its last value.
-const MAX_LOGGED_STEP_COUNT: i128 = 32;
-const MAX_NAMED_CANDIDATES: usize = 20;
+pub const MAX_LOGGED_STEP_COUNT: i128 = 32;
 
 /// The OIDs of a database and of a sequence on the target.
 pub type SequenceKey = (u32, u32);
@@ -75,13 +74,17 @@ impl TargetSequences {
         self.sequences.get(&key).map(|sequence| (sequence.last_value, sequence.is_called))
     }
 
-    fn is_behind(&self, key: SequenceKey, position: Position) -> bool {
+    pub fn is_behind(&self, key: SequenceKey, position: Position) -> bool {
         let sequence = self.get_sequence(key);
         get_progress(sequence, (sequence.last_value, sequence.is_called)) < get_progress(sequence, position)
     }
 
+    pub fn get_database_name(&self, oid: u32) -> &CatalogText {
+        &self.database_names[&oid]
+    }
+
     pub fn describe_sequence(&self, (database, oid): SequenceKey) -> String {
-        format!("the sequence with OID {oid} in database {}", self.database_names[&database])
+        format!("the sequence with OID {oid} in database {}", self.get_database_name(database))
     }
 
     /// Returns the advance to `position`, if any. `follows_cycle` tells whether the source's position counts for a `CYCLE`
@@ -106,11 +109,13 @@ impl TargetSequences {
     }
 }
 
-fn get_progress(sequence: &Sequence, (last_value, is_called): Position) -> (i128, bool) {
+pub fn get_progress(sequence: &Sequence, (last_value, is_called): Position) -> (i128, bool) {
     (i128::from(sequence.increment.signum()) * i128::from(last_value), is_called)
 }
 
-fn iterate_source_sequences(databases: &[DatabaseSequences]) -> impl Iterator<Item = (&DatabaseSequences, &Sequence)> {
+pub fn iterate_source_sequences(
+    databases: &[DatabaseSequences],
+) -> impl Iterator<Item = (&DatabaseSequences, &Sequence)> {
     databases.iter().flat_map(|database| database.sequences.iter().map(move |sequence| (database, sequence)))
 }
 
@@ -202,7 +207,11 @@ impl<'a> SourcePositions<'a> {
         counterparts
     }
 
-    fn list_current_counterparts(&self, database: &DatabaseSequences, sequence: &Sequence) -> BTreeSet<SequenceKey> {
+    pub fn list_current_counterparts(
+        &self,
+        database: &DatabaseSequences,
+        sequence: &Sequence,
+    ) -> BTreeSet<SequenceKey> {
         let (database, position) = ((database.oid, Some(&database.name)), (sequence.last_value, sequence.is_called));
         self.list_counterparts(
             database,
@@ -294,97 +303,6 @@ impl<'a> SourcePositions<'a> {
         unmatched
     }
 
-    /// Refuses a used sequence of the source's `head` without a counterpart, if a function or a trigger can have taken it in
-    /// place of a sequence of the target that is behind it. No catalog tells which sequence such code uses.
-    pub fn check_unknown_replacements(&self, head: &[DatabaseSequences]) -> Result<()> {
-        let matches: Vec<_> = self.iterate_matches(head).collect();
-        let kept_keys: HashSet<_> = matches.iter().map(|(key, ..)| *key).collect();
-        let defaults = matches.iter().filter(|(.., sequence)| !sequence.default_column_hashes.is_empty());
-        let kept_default_keys: HashSet<_> = defaults.map(|(key, ..)| *key).collect();
-        for (database, sequence) in iterate_source_sequences(head) {
-            if !sequence.is_called || !self.list_current_counterparts(database, sequence).is_empty() {
-                continue;
-            }
-            let databases = self.list_database_counterparts(database.oid, Some(&database.name));
-            let can_be_replaced = |(key, other): &(SequenceKey, &Sequence)| {
-                // Some applications have each table's sequence outside any default, so one that is kept there is no evidence.
-                let is_replaceable = match other.default_column_hashes.is_empty() {
-                    true => !kept_keys.contains(key),
-                    false => sequence.default_column_hashes.is_empty() && !kept_default_keys.contains(key),
-                };
-                // The source has never had one that the target created after their fork.
-                is_replaceable
-                    && self.is_shared_oid(key.1)
-                    && databases.contains(&key.0)
-                    && self.would_repeat(*key, sequence)
-            };
-            let candidates = self.target.iterate_sequences().filter(can_be_replaced).take(MAX_NAMED_CANDIDATES);
-            let names = Vec::from_iter(candidates.map(|(_, other)| other.name.to_string()));
-            if !names.is_empty() {
-                return Err(Error::refused(format!(
-                    "sequence {} in database {} has issued values up to {}, and the new branch lacks it; if it has replaced {}, \
-                     advance that with setval on the new branch, and otherwise create it there",
-                    sequence.name,
-                    database.name,
-                    sequence.last_value,
-                    names.join(" or ")
-                )));
-            }
-        }
-        Ok(())
-    }
-
-    /// Tells whether the target's sequence `key`, after its advance, can still issue a value that `sequence` has issued.
-    fn would_repeat(&self, key: SequenceKey, sequence: &Sequence) -> bool {
-        let (other, position) = (self.target.get_sequence(key), (sequence.last_value, true));
-        other.increment.signum() == sequence.increment.signum()
-            && self.target.is_behind(key, position)
-            && self.positions.get(&key).is_none_or(|mark| get_progress(other, *mark) < get_progress(other, position))
-    }
-
-    /// Refuses a used sequence of the source's `head` that a function or a table has gained through a function's text, if
-    /// the same one has lost a sequence that is behind it on the target.
-    pub fn check_function_replacements(&self, head: &[DatabaseSequences]) -> Result<()> {
-        if iterate_source_sequences(head).all(|(_, sequence)| sequence.function_hashes.is_empty()) {
-            return Ok(());
-        }
-        let iterate_users = |sequence: &Sequence| {
-            Vec::from_iter(sequence.default_table_hashes.iter().chain(&sequence.function_hashes).copied()).into_iter()
-        };
-        let kept_uses: HashSet<_> = (self.iterate_matches(head))
-            .flat_map(|(key, _, sequence)| iterate_users(sequence).map(move |hash| (key, hash)))
-            .collect();
-        let mut lost_sequences = HashMap::<_, Vec<_>>::new();
-        for (key, sequence) in self.target.iterate_sequences() {
-            for hash in iterate_users(sequence).filter(|hash| !kept_uses.contains(&(key, *hash))) {
-                lost_sequences.entry((key.0, hash)).or_default().push(key);
-            }
-        }
-        for (database, sequence) in iterate_source_sequences(head) {
-            if !sequence.is_called || sequence.function_hashes.is_empty() {
-                continue;
-            }
-            let counterparts = self.list_current_counterparts(database, sequence);
-            let earlier_users: HashSet<_> =
-                counterparts.iter().flat_map(|key| iterate_users(self.target.get_sequence(*key))).collect();
-            let databases = self.list_database_counterparts(database.oid, Some(&database.name));
-            let new_users = sequence.function_hashes.iter().filter(|hash| !earlier_users.contains(hash));
-            let uses = new_users.flat_map(|hash| databases.iter().map(|oid| (*oid, *hash)));
-            let mut replaced_keys = uses.filter_map(|key| lost_sequences.get(&key)).flatten();
-            if let Some(key) = replaced_keys.find(|key| self.would_repeat(**key, sequence)) {
-                return Err(Error::refused(format!(
-                    "sequence {} in database {} has issued values up to {}, and a function uses it where the new branch uses {}; \
-                     advance that with setval on the new branch",
-                    sequence.name,
-                    database.name,
-                    sequence.last_value,
-                    self.target.get_sequence(*key).name
-                )));
-            }
-        }
-        Ok(())
-    }
-
     pub fn add_position(&mut self, key: SequenceKey, position: Position) {
         let furthest = self.positions.entry(key).or_insert(position);
         *furthest =
@@ -427,43 +345,6 @@ mod tests {
                 Sequence { oid: 1, last_value: 10, increment, min_value: -100, max_value: 100, ..Default::default() };
             let advance = build_target(sequence).build_advance((5, 1), position, true);
             assert_eq!(advance.map(|advance| (advance.last_value, advance.is_called)), expected, "{position:?}");
-        }
-    }
-
-    #[test]
-    fn sequence_without_counterpart_is_refused_only_if_it_can_replace_one_that_is_behind() {
-        let build_sequence = |name_hash: i64, last_value, has_default: bool| Sequence {
-            oid: name_hash as u32,
-            name_hash,
-            default_column_hashes: Vec::from_iter(has_default.then_some(-name_hash)),
-            last_value,
-            is_called: true,
-            increment: 1,
-            ..Default::default()
-        };
-        for (old_has_default, is_old_kept, new_has_default, new_value, is_refused) in [
-            (false, false, false, 200, true),
-            (false, true, false, 200, false),
-            (false, false, true, 200, true),
-            (true, false, false, 200, true),
-            (false, false, false, 100, false),
-            (false, true, true, 200, false),
-            (true, true, false, 200, false),
-            (true, false, true, 200, false),
-        ] {
-            let old = build_sequence(1, 100, old_has_default);
-            let target = build_target(old.clone());
-            let sequences =
-                [build_sequence(2, new_value, new_has_default)].into_iter().chain(is_old_kept.then_some(old));
-            let head = DatabaseSequences {
-                oid: 5,
-                name: "sales".into(),
-                sequences: sequences.collect(),
-                ..Default::default()
-            };
-            let positions = SourcePositions { first_unshared_oid: Some(2), ..SourcePositions::new(&target) };
-            let result = positions.check_unknown_replacements(&[head]);
-            assert_eq!(result.is_err(), is_refused, "{old_has_default} {is_old_kept} {new_has_default} {new_value}");
         }
     }
 

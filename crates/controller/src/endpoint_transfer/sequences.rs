@@ -145,8 +145,7 @@ impl<'a> SequenceTransfer<'a> {
         let head_result = self.add_head(branch, &head, is_temporary, &mut positions).await;
         self.record_error(history_result.add_context(|| "reading the history of the sequences"));
         self.record_error(head_result);
-        self.record_error(positions.check_unknown_replacements(&head));
-        self.record_error(positions.check_function_replacements(&head));
+        self.record_error(positions.check_replacements(&head));
         let target = positions.target;
         if let Some(&key) = positions.positions.keys().find(|key| target.get_sequence(**key).is_locked) {
             let sequence = target.describe_sequence(key);

@@ -154,7 +154,8 @@ pub struct Sequence {
     /// The hashes of the tables of `default_column_hashes`.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub default_table_hashes: Vec<i64>,
-    /// The hashes of the functions that call `nextval` with its name, and of the tables whose defaults or triggers call those.
+    /// The hashes of the functions and domains that call `nextval` with its name, and of the tables that use those, or that
+    /// name it as text in a default.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub function_hashes: Vec<i64>,
     pub last_value: i64,
