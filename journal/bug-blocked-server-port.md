@@ -22,5 +22,8 @@ the next port. A host is left out if the gateways cannot reach another of its se
 
 **Cost.** One call to each gateway a second. If all ports are blocked and some host has no server, servers move with the usual backoff.
 
+**Also seen.** With eight such cuts in a row, each following the primary within 5 s, a write waited for over 50 s in 4 of 8 runs, and in 1 of 4 without this fix.
+That is the [backoff of repeated moves](failure-detection.md), which passes 10 s only at the fifth move. The case has two such cuts.
+
 **Tests.** `restored_server_on_a_blocked_port_is_replaced` and `replica_on_a_blocked_port_is_replaced` fail without the fix.
 `servers_stay_while_all_their_ports_are_blocked` guards its limit.

@@ -1,6 +1,6 @@
 # Throttled objects counted as lost for good
 
-**Found by** a model-run audit of the callers of `read_object`, after [one such bug](bug-unreadable-wal-ended-repair.md).
+**Found by** a model-run audit of the callers of `read_object`, after [one such bug](bug-unreadable-wal-ended-repair.md). A model-run test of damaged objects found the first and the third too.
 
 **Cause.** An object that the store answers with 5xx, while it reads a neighbor, [counts as damaged](bug-unreadable-layer.md). Several callers took that for permanent.
 
@@ -14,7 +14,7 @@
 |A new owner's wait for its ingest|It ended, and with it the shard's replica|None; read from the code|
 
 **Fix.** Each decision that cannot be undone retries such an error, through `make_unreadable_retryable`. The message says to delete the object if it is really lost.
-An unreadable index copy is replaced only by a complete one. A page read waits for 60 s, in which the store can recover or the repair can end.
+An unreadable index copy is replaced only by a complete one. A page read waits for 60 s, in which the store can recover or the repair can end. Warming does not wait.
 
 These callers were safe. Merges leave a damaged range in place, a rebuild stores equal contents, and second copies are restored from intact ones. Ingest retries.
 An append to the archive refers to the unreadable root. `metadata restore` refuses or reports. Unlogged snapshots and hot sets are not read with `read_object`.

@@ -33,6 +33,10 @@ struct Load<'a, TakeBatch> {
 }
 
 impl<'keys, TakeBatch: FnMut(usize) -> Result<Option<LoadBatch<'keys>>>> PageRequest for Load<'_, TakeBatch> {
+    fn is_optional(&self) -> bool {
+        true
+    }
+
     fn list_missing_pages(&mut self) -> Result<Vec<(Key, Lsn)>> {
         let mut first_batch_size = None;
         while let Some(LoadBatch { keys, is_link_saturated }) = (self.take_batch)(self.pending_pages.len())? {

@@ -26,6 +26,10 @@ pub(super) trait PageRequest {
     fn is_link_saturated(&self) -> bool {
         false
     }
+    /// True for pages that are loaded ahead of their use, for which an error is better than a long wait.
+    fn is_optional(&self) -> bool {
+        false
+    }
     /// Returns false if the page is not part of this request.
     fn accept_page(&mut self, page: &FetchedPage<'_>) -> Result<bool>;
 }
@@ -76,6 +80,7 @@ pub(super) fn fetch_requested_pages(
         let Err(error) = fetch_result else { continue };
         check_wait().map_err(|reason| Error { message: format!("{reason} ({error})"), ..reason })?;
         let is_object_awaited = has_discarded_prefetches
+            && !request.is_optional()
             && error.is_unreadable_object()
             && first_unreadable_time.get_or_insert_with(Instant::now).elapsed() < UNREADABLE_OBJECT_TIMEOUT;
         if is_object_awaited || matches!(error.kind, ErrorKind::Unavailable | ErrorKind::Fenced) {
