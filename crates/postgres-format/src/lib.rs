@@ -49,7 +49,7 @@ pub use path::{BLOCKS_PER_SEGMENT_FILE, DEFAULT_TABLESPACE, DatabaseDirectory, G
 pub use sequence::{SEQUENCE_MAGIC, SequenceTuple};
 pub use slot::{SLOT_DIRECTORY, SlotState};
 pub use start::{PrimaryStart, RunningXid, SparseFile, build_primary_start, build_standby_start};
-pub use timeline::{TimelineHistory, switch_timeline};
+pub use timeline::{TimelineGap, TimelineHistory, switch_timeline};
 pub use wal::{
     BlockImage, BlockReference, ImageCompression, PROMOTION_MARK, RECORD_HEADER_SIZE, Record, RecordBuilder,
     RecordHeader, ResourceManager, SegmentSize, TIME_BARRIER_NAME, WalDecoder, WalEncoder, WalIdentity,

@@ -9,6 +9,20 @@ use crate::{ControlFile, Packed, ResourceManager, WalEncoder};
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct TimelineHistory(Vec<(u32, Lsn)>);
 
+/// A switch at `lsn` that has skipped the numbers between two timelines.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct TimelineGap {
+    pub previous_timeline: u32,
+    pub next_timeline: u32,
+    pub lsn: Lsn,
+}
+
+impl TimelineGap {
+    pub fn contains(&self, timeline: u32) -> bool {
+        self.previous_timeline < timeline && timeline < self.next_timeline
+    }
+}
+
 impl TimelineHistory {
     pub fn format_file_name(timeline: u32) -> String {
         format!("{timeline:08X}.history")
@@ -42,6 +56,19 @@ impl TimelineHistory {
 
     pub fn add_entry(&mut self, timeline: u32, end_lsn: Lsn) {
         self.0.push((timeline, end_lsn));
+    }
+
+    /// Unlike `add_entry`, it accepts a number that the history has skipped.
+    pub fn insert_entry(&mut self, timeline: u32, end_lsn: Lsn) {
+        self.0.insert(self.0.partition_point(|(other, _)| *other < timeline), (timeline, end_lsn));
+    }
+
+    /// Returns the gap that follows `timeline` in `self`, the history of `current_timeline`.
+    pub fn find_gap(&self, timeline: u32, current_timeline: u32) -> Option<TimelineGap> {
+        let index = self.0.iter().position(|(other, _)| *other == timeline)?;
+        let next_timeline = self.0.get(index + 1).map_or(current_timeline, |(next, _)| *next);
+        let gap = TimelineGap { previous_timeline: timeline, next_timeline, lsn: self.0[index].1 };
+        gap.contains(timeline + 1).then_some(gap)
     }
 
     /// Returns a history for `timeline` that leads to the same WAL as `self`, the history of `current_timeline`.

@@ -30,10 +30,23 @@ fn is_allowed_control_file(path: &Path) -> bool {
     is_token_branch() && get_setting(ALLOWED_EXTENSIONS_SETTING).split(',').any(|allowed| allowed.trim() == name)
 }
 
+/// Returns null after an error, as `fopen` does.
+pub fn open_memory_stream(contents: &[u8]) -> *mut FILE {
+    // SAFETY: the stream owns its buffer, which has room for `contents` and a terminator.
+    unsafe {
+        let stream = libc::fmemopen(ptr::null_mut(), contents.len() + 1, c"w+".as_ptr());
+        if !stream.is_null() {
+            libc::fwrite(contents.as_ptr().cast(), 1, contents.len(), stream);
+            libc::rewind(stream);
+        }
+        stream
+    }
+}
+
 /// # Safety
 /// The arguments are those of `fopen`.
 pub unsafe fn open_stream(path: *const c_char, mode: *const c_char) -> *mut FILE {
-    // SAFETY: both arguments are C strings, the symbol is libc's `fopen`, and a memory stream owns its buffer.
+    // SAFETY: both arguments are C strings, and the symbol is libc's `fopen`.
     unsafe {
         let file_path = (!path.is_null()).then(|| Path::new(OsStr::from_bytes(CStr::from_ptr(path).to_bytes())));
         if let Some(file_path) = file_path.filter(|path| is_allowed_control_file(path) && CStr::from_ptr(mode) == c"r")
@@ -41,12 +54,7 @@ pub unsafe fn open_stream(path: *const c_char, mode: *const c_char) -> *mut FILE
         {
             // The last assignment of a parameter applies.
             text.extend_from_slice(b"\ntrusted = true\n");
-            let stream = libc::fmemopen(ptr::null_mut(), text.len() + 1, c"w+".as_ptr());
-            if !stream.is_null() {
-                libc::fwrite(text.as_ptr().cast(), 1, text.len(), stream);
-                libc::rewind(stream);
-            }
-            return stream;
+            return open_memory_stream(&text);
         }
         let open_original: unsafe extern "C" fn(*const c_char, *const c_char) -> *mut FILE =
             std::mem::transmute(libc::dlsym(libc::RTLD_NEXT, c"fopen".as_ptr()));

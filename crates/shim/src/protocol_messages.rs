@@ -8,6 +8,18 @@ pub const ERROR_RESPONSE: u8 = b'E';
 pub const READY_FOR_QUERY: u8 = b'Z';
 pub const NOTICE_RESPONSE: u8 = b'N';
 pub const COMMAND_COMPLETE: u8 = b'C';
+pub const COPY_BOTH_RESPONSE: u8 = b'W';
+pub const COPY_DONE: u8 = b'c';
+
+/// As in PostgreSQL, the next read notices a lost connection.
+pub fn put_message(tag: u8, body: &[u8]) {
+    // SAFETY: the methods live as long as the process, and this one copies `body`.
+    unsafe {
+        if let Some(method) = PQcommMethods::putmessage.read_value(sys::PqCommMethods) {
+            method(tag as _, body.as_ptr().cast(), body.len());
+        }
+    }
+}
 
 /// Makes `method` send this process's protocol messages, and returns the previous one.
 pub fn replace_put_message(method: sys::PutMessageMethod) -> sys::PutMessageMethod {

@@ -5,17 +5,16 @@
 use std::ffi::{CStr, c_int};
 
 use crate::errors::{READ_ONLY_SQL_TRANSACTION, SLOT_REFUSAL, raise_error};
-use crate::postgres::{borrow_text, read_global, sys};
+use crate::postgres::{read_global, sys};
 use crate::route::is_read_only_endpoint;
+use crate::wal_sender::command::get_command;
 
 fn is_read_only_wal_sender() -> bool {
     read_global!(MyBackendType) == sys::B_WAL_SENDER && is_read_only_endpoint()
 }
 
 pub fn is_sending_timeline_history() -> bool {
-    let command = read_global!(debug_query_string);
-    // SAFETY: PostgreSQL keeps the text during the command.
-    !command.is_null() && unsafe { borrow_text(command) }.trim_ascii_start().starts_with(b"TIMELINE_HISTORY")
+    get_command().is_some_and(|command| command.starts_with("TIMELINE_HISTORY"))
 }
 
 /// Replication commands pass no hook, but log a message at their start, and between acquiring a slot and using it. The

@@ -5,6 +5,9 @@
 
 #![allow(unsafe_code)]
 
+pub mod command;
+pub mod skipped_timelines;
+
 use std::ffi::c_int;
 use std::ptr;
 

@@ -22,6 +22,7 @@ use crate::postgres::{borrow_text, find_client_socket, read_global, sys};
 use crate::replica::admission::{admit_input, expire_read_index, observe_sleep, publish_replay_progress};
 use crate::server::{find_server, get_server};
 use crate::socket_loan::{observe_wait_set, use_borrower};
+use crate::wal_sender::skipped_timelines;
 use crate::{early_release, pipeline};
 
 /// Exports each body under each of its names. A body evaluates to a system call's result.
@@ -151,6 +152,14 @@ export_functions! {
         if parse_data_path(path).is_some_and(paths::is_corrupt_configuration) && CStr::from_ptr(mode) == c"r" {
             let text = "this file does_not_match_its_checksum\n";
             return libc::fmemopen(text.as_ptr().cast_mut().cast(), text.len(), mode);
+        }
+        match parse_data_path(path).map_or(Ok(None), |path| skipped_timelines::substitute_history(path.relative)) {
+            Ok(None) => {}
+            Ok(Some(contents)) => return crate::allowed_extensions::open_memory_stream(&contents),
+            Err(error) => {
+                convert_result(Err(error.into()));
+                return ptr::null_mut();
+            }
         }
         let is_writing = borrow_text(mode).iter().any(|letter| b"wa+".contains(letter));
         if is_writing && continue_call(announce_file_change(path), || 0) < 0 {

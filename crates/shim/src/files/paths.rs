@@ -106,6 +106,9 @@ pub fn open_file(path: DataPath, flags: OFlags, mode: Mode) -> CallResult<OwnedF
             located_path => open_relation_file(&located_path, relation_path, flags),
         };
     }
+    if let Some(original) = crate::wal_sender::skipped_timelines::redirect_segment(path.relative) {
+        return open_file(DataPath { original: &original, relative: &original.to_string_lossy() }, flags, mode);
+    }
     if let Some((slru, number)) = parse_slru_path(path.relative) {
         // An error in a critical section, such as a commit's status update, would stop the server.
         let is_cancelled = || read_global!(CritSectionCount) == 0 && CurrentProcess.is_cancelled();
