@@ -88,6 +88,7 @@ mod status;
 mod stopwatch;
 mod storage_limit;
 mod storage_probes;
+mod streamed_timelines;
 mod subscriptions;
 mod superuser_password;
 mod supervisor;

@@ -8,10 +8,10 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use branchline_compute_shared::{
-    ARCHIVE_REQUEST, HISTORY_REQUEST, SharedServer, WAL_SERVICE_PORT, encode_wal_service_reply,
+    ARCHIVE_REQUEST, CLAIM_REQUEST, HISTORY_REQUEST, SharedServer, WAL_SERVICE_PORT, encode_wal_service_reply,
 };
 use branchline_postgres_format::{TimelineHistory, WalIdentity};
-use branchline_types::{Lsn, Result};
+use branchline_types::{Error, Lsn, Result};
 use parking_lot::Mutex;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{UnixListener, UnixStream};
@@ -24,6 +24,7 @@ use crate::cluster_client::ClusterClient;
 use crate::directory::{ServerDirectory, get_socket_path};
 use crate::segment_reader::SegmentReader;
 use crate::slots::pin::publish_pins;
+use crate::streamed_timelines::TimelineClaims;
 use crate::wal_repair::LocalWal;
 
 const MAX_REQUEST_BYTES: u64 = 256;
@@ -46,7 +47,9 @@ struct Handler {
     server: Arc<SharedServer>,
     directory: Arc<ServerDirectory>,
     archive_queue: ArchiveQueue,
-    /// With an archiver, the timeline on which the server writes. After a promotion, other branches may hold numbers since `origin`.
+    timeline_claims: TimelineClaims,
+    /// The timeline on which the server writes, unless its promotion takes the next number. Other branches may hold numbers
+    /// since `origin`.
     timeline: u32,
     has_archiver: bool,
     /// The local files that contain `origin.start_lsn`, and whose earlier bytes are real by now.
@@ -62,7 +65,7 @@ pub struct WalService {
 }
 
 impl WalService {
-    /// Call it before PostgreSQL starts. `timeline` is the one on which a server with an archiver will write.
+    /// Call it before PostgreSQL starts. `timeline` is the reserved one, or else that of `origin`.
     pub fn start(
         cluster: &ClusterClient,
         server: &Arc<SharedServer>,
@@ -77,6 +80,7 @@ impl WalService {
         let reader = Arc::new(SegmentReader::new(cluster.log.clone(), metadata.clone(), branch, origin.identity));
         let handler = Arc::new(Handler {
             archive_queue: ArchiveQueue::new(cluster, &reader, server, directory, has_archiver.then_some(timeline))?,
+            timeline_claims: TimelineClaims::new(metadata.clone(), branch),
             timeline,
             has_archiver,
             origin,
@@ -138,7 +142,9 @@ impl Handler {
     async fn serve_request(self: Arc<Self>, mut socket: UnixStream) -> std::io::Result<()> {
         let mut request = String::new();
         (&mut socket).take(MAX_REQUEST_BYTES).read_to_string(&mut request).await?;
-        let reply = if !self.server.is_primary() {
+        let reply = if let Some(arguments) = request.strip_prefix(CLAIM_REQUEST) {
+            self.claim_timeline(arguments).await.map(|()| None)
+        } else if !self.server.is_primary() {
             Ok(None)
         } else if let Some(archived_name) = request.strip_prefix(ARCHIVE_REQUEST) {
             let archiver = ArchiverProcess::open_peer(&socket);
@@ -154,10 +160,17 @@ impl Handler {
         socket.write_all(&encode_wal_service_reply(reply)).await
     }
 
+    async fn claim_timeline(&self, arguments: &str) -> Result<()> {
+        let parse_arguments = |(timeline, end_lsn): (&str, &str)| Some((timeline.parse().ok()?, end_lsn.parse().ok()?));
+        let build_error = || Error::invalid_input(format!("arguments={arguments:?} are not a timeline and an LSN"));
+        let (timeline, end_lsn) = arguments.split_once(' ').and_then(parse_arguments).ok_or_else(build_error)?;
+        self.timeline_claims.claim_timeline(timeline, end_lsn).await
+    }
+
     /// A replica whose fetch is interrupted takes the last skipped number that it has as its target, and leaves it only for
     /// a timeline that names it. So the current timeline's history names every skipped number.
     fn build_streamed_history(&self, timeline: u32) -> Result<Option<Vec<u8>>> {
-        // A promotion without an archiver writes on a later timeline than `self.timeline`.
+        // A promotion without a reserved timeline writes on a later timeline than `self.timeline`.
         if timeline >= self.timeline
             && !self.directory.has_file(&format_history_path(timeline.saturating_add(1)))?
             && let Some(contents) = self.directory.read_file_if_present(&format_history_path(timeline))?

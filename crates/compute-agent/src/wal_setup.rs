@@ -19,12 +19,13 @@ use crate::primary::XLOG_NOOP;
 use crate::required_settings::StateRequirements;
 use crate::settings::{AUTO_CONFIGURATION_PATH, Settings};
 use crate::slots::LoggedSlots;
+use crate::streamed_timelines::find_unstreamed_timeline;
 use crate::wal_service::{WalOrigin, WalService};
 
 /// Without an archiver, no record has the timelines that swaps began in lost WAL, so their numbers are skipped.
 const SKIPPED_TIMELINES_PER_INCARNATION: u32 = 64;
 /// Without an archiver, a branch begins this far above its parent's timeline, because a stock replica tells two histories apart
-/// only by their timelines. A shared counter would leave gaps in the parent's, at which recovery from `pg_receivewal` stops.
+/// only by their timelines. `streamed_timelines` handles the collisions that remain.
 const FORK_TIMELINE_OFFSETS: Range<u64> = 128..384;
 
 /// Returns the value that `ALTER SYSTEM`, or else the database's settings, give to the enum `name`.
@@ -68,7 +69,8 @@ pub async fn prepare_initial_wal(
             allocate_timeline(metadata, branch, &state.control, position.lsn, false).await?
         } else if is_fork(&metadata.get_required::<BranchRecord>(&branch).await?.value) {
             let Range { start, end } = FORK_TIMELINE_OFFSETS;
-            state.control.checkpoint.timeline + (start + branch.get_number() % (end - start)) as u32
+            let offset = (start + branch.get_number() % (end - start)) as u32;
+            find_unstreamed_timeline(metadata, branch.get_database(), state.control.checkpoint.timeline + offset).await?
         } else {
             return Ok(None);
         };
@@ -78,7 +80,10 @@ pub async fn prepare_initial_wal(
     metadata.wait_for_backup().await?;
     let timeline = match has_archiver(settings, state) {
         true => allocate_timeline(metadata, branch, &state.control, position.lsn, true).await?,
-        false => state.control.checkpoint.timeline + incarnation.number * SKIPPED_TIMELINES_PER_INCARNATION,
+        false => {
+            let offset = incarnation.number * SKIPPED_TIMELINES_PER_INCARNATION;
+            find_unstreamed_timeline(metadata, branch.get_database(), state.control.checkpoint.timeline + offset).await?
+        }
     };
     let (wal, position) = begin_timeline(state, position, timeline)?.unwrap_or((Vec::new(), position));
     let slots = LoggedSlots::take_from(&mut state.files, branch);
@@ -110,7 +115,7 @@ pub struct WalSetup {
     slots: LoggedSlots,
     requirements: StateRequirements,
     origin: WalOrigin,
-    /// With an archiver, the timeline on which the server will write.
+    /// The timeline that `reserve_timeline` has chosen, or else that of `origin`.
     timeline: u32,
     has_archiver: bool,
     is_standby: bool,
@@ -133,7 +138,7 @@ impl WalSetup {
         Ok(Self { slots, requirements, origin, timeline, has_archiver, is_standby, settings: Vec::new() })
     }
 
-    /// Gives a standby with an archiver an unused timeline for its promotion. It can then follow no other timeline.
+    /// Chooses the timeline of a standby's promotion, unless the next number will do. It can then follow no other timeline.
     pub async fn reserve_timeline(
         &mut self,
         metadata: &Metadata,
@@ -142,8 +147,14 @@ impl WalSetup {
     ) -> Result<()> {
         if self.has_archiver {
             self.timeline = allocate_timeline(metadata, branch, &state.control, self.origin.start_lsn, true).await?;
-            self.settings.push(configure_promotion(state, self.timeline));
+        } else {
+            let timeline = find_unstreamed_timeline(metadata, branch.get_database(), self.timeline + 1).await?;
+            if timeline == self.timeline + 1 {
+                return Ok(());
+            }
+            self.timeline = timeline;
         }
+        self.settings.push(configure_promotion(state, self.timeline));
         Ok(())
     }
 

@@ -1,6 +1,6 @@
 //! The protocol in which a PostgreSQL process asks its agent for a file of `pg_wal`.
 //!
-//! Each request has its own connection. It is a file's name or begins with [`ARCHIVE_REQUEST`] or [`HISTORY_REQUEST`], and ends
+//! Each request has its own connection. It is a file's name or begins with one of the prefixes below, and ends
 //! with the stream. The reply is a body and then one byte that tells its kind.
 
 use std::io::{ErrorKind, Read, Write};
@@ -19,6 +19,8 @@ pub const WAL_SERVICE_PORT: u16 = 2;
 pub const ARCHIVE_REQUEST: &str = "archive ";
 /// Precedes the name of the file that a `TIMELINE_HISTORY` command sends, whose size can differ from the local file's.
 pub const HISTORY_REQUEST: &str = "history ";
+/// Precedes a timeline that a WAL sender is about to send, a space, and the LSN at which it ends. An error forbids that.
+pub const CLAIM_REQUEST: &str = "claim ";
 /// The archiver sets this environment variable to its data directory, so that the agent can find its command's processes.
 pub const ARCHIVER_VARIABLE: &str = "BRANCHLINE_ARCHIVER";
 

@@ -254,5 +254,6 @@ pub fn build_deletion(database: DatabaseId, now: Timestamp) -> Transaction {
         .delete_records::<ShardMapRecord>(&database)
         .delete_records::<ArchivingRecord>(&database)
         .delete_records::<SlotPinRecord>(&database)
+        .delete_records::<StreamedTimelinesRecord>(&database)
         .put_record(&PurgeRecord::new(database, database.get_object_prefix(), now))
 }

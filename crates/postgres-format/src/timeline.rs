@@ -63,11 +63,14 @@ impl TimelineHistory {
         self.0.insert(self.0.partition_point(|(other, _)| *other < timeline), (timeline, end_lsn));
     }
 
+    pub fn find_end(&self, timeline: u32) -> Option<Lsn> {
+        self.0.iter().find(|(other, _)| *other == timeline).map(|(_, end_lsn)| *end_lsn)
+    }
+
     /// Returns the gap that follows `timeline` in `self`, the history of `current_timeline`.
     pub fn find_gap(&self, timeline: u32, current_timeline: u32) -> Option<TimelineGap> {
-        let index = self.0.iter().position(|(other, _)| *other == timeline)?;
-        let next_timeline = self.0.get(index + 1).map_or(current_timeline, |(next, _)| *next);
-        let gap = TimelineGap { previous_timeline: timeline, next_timeline, lsn: self.0[index].1 };
+        let next_timeline = self.0.iter().map(|(next, _)| *next).find(|next| *next > timeline).unwrap_or(current_timeline);
+        let gap = TimelineGap { previous_timeline: timeline, next_timeline, lsn: self.find_end(timeline)? };
         gap.contains(timeline + 1).then_some(gap)
     }
 

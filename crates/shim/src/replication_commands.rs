@@ -3,11 +3,15 @@
 #![allow(unsafe_code)]
 
 use std::ffi::{CStr, c_int};
+use std::sync::atomic::AtomicI64;
+use std::sync::atomic::Ordering::Relaxed;
 
 use crate::errors::{READ_ONLY_SQL_TRANSACTION, SLOT_REFUSAL, raise_error};
 use crate::postgres::{read_global, sys};
 use crate::route::is_read_only_endpoint;
+use crate::slots::{get_statement_time, observe_replication_command};
 use crate::wal_sender::command::get_command;
+use crate::wal_sender::timeline_claims;
 
 fn is_read_only_wal_sender() -> bool {
     read_global!(MyBackendType) == sys::B_WAL_SENDER && is_read_only_endpoint()
@@ -41,8 +45,19 @@ pub unsafe fn observe_log_message(report: *mut sys::ErrorData) {
     unsafe {
         if sys::ErrorData::elevel.read_value(report) == sys::LOG && !read_global!(proc_exit_inprogress) {
             refuse_acquired_slot(sys::ERROR);
-            crate::slots::observe_replication_command();
+            observe_command();
         }
+    }
+}
+
+/// A replication command logs its first message before it takes any lock.
+fn observe_command() {
+    static COMMAND_TIME: AtomicI64 = AtomicI64::new(i64::MIN);
+    if let Some(command) = get_command()
+        && COMMAND_TIME.swap(get_statement_time(), Relaxed) != get_statement_time()
+    {
+        timeline_claims::check_command(&command);
+        observe_replication_command(&command);
     }
 }
 

@@ -79,31 +79,21 @@ pub fn save_first_position() {
     }
 }
 
-/// Call it for each log message. A replication command logs its first one before it takes any lock.
-pub fn observe_replication_command() {
-    static COMMAND_TIME: AtomicI64 = AtomicI64::new(i64::MIN);
-    let command = read_global!(debug_query_string);
-    if read_global!(MyBackendType) != sys::B_WAL_SENDER
-        || command.is_null()
-        || COMMAND_TIME.swap(get_statement_time(), Relaxed) == get_statement_time()
-    {
-        return;
-    }
-    // SAFETY: it is the current command's text.
-    let reserves_wal = reserves_wal_persistently(&unsafe { CStr::from_ptr(command) }.to_string_lossy());
-    if reserves_wal && !is_read_only_endpoint() {
+/// Call it before `command` takes any lock.
+pub fn observe_replication_command(command: &str) {
+    if reserves_wal_persistently(command) && !is_read_only_endpoint() {
         prepare_wal_reservation();
     }
 }
 
 /// A temporary slot ends with its server, whose local segments suffice. Keywords are case-sensitive, and options are not.
 fn reserves_wal_persistently(command: &str) -> bool {
-    command.trim_start().starts_with("CREATE_REPLICATION_SLOT")
+    command.starts_with("CREATE_REPLICATION_SLOT")
         && command.split_ascii_whitespace().all(|word| word != "TEMPORARY")
         && command.to_ascii_lowercase().contains("reserve_wal")
 }
 
-fn get_statement_time() -> i64 {
+pub fn get_statement_time() -> i64 {
     // SAFETY: it only reads a variable.
     unsafe { sys::GetCurrentStatementStartTimestamp() }
 }

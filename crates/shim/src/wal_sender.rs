@@ -7,6 +7,7 @@
 
 pub mod command;
 pub mod skipped_timelines;
+pub mod timeline_claims;
 
 use std::ffi::c_int;
 use std::ptr;

@@ -1,5 +1,6 @@
 //! What replication slots and `archive_command` need of a branch's WAL. Compute agents write these records.
 
+use std::collections::BTreeMap;
 use std::ops::{Range, RangeInclusive};
 
 use branchline_types::{BranchId, DatabaseId, Lsn, NodeName};
@@ -21,6 +22,15 @@ pub struct SlotPinRecord {
     pub logical_slots: Option<Vec<String>>,
 }
 define_record!(SlotPinRecord, "slot-pins", BranchId, |pin| pin.branch);
+
+/// The timelines that the database's endpoints have sent in a base backup or a physical replication stream.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StreamedTimelinesRecord {
+    pub database: DatabaseId,
+    /// For each timeline, the last branch that wrote on it in the history that was sent.
+    pub writers: BTreeMap<u32, BranchId>,
+}
+define_record!(StreamedTimelinesRecord, "streamed-timelines", DatabaseId, |record| record.database);
 
 /// It exists for a branch whose server runs with `archive_mode`, whether or not `writes` points to the branch.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -1,5 +1,7 @@
 //! The replication command that a WAL sender is running. Its keywords are case-sensitive.
 
+#![allow(unsafe_code)]
+
 use branchline_types::Lsn;
 
 use crate::postgres::{borrow_text, read_global, sys};
