@@ -2,21 +2,26 @@
 
 import signal
 import time
+from contextlib import closing
 
+import psycopg
 from psycopg.conninfo import make_conninfo
 
 from reproductions.harness import (
     FIRST_PROXY_PORT,
     Proxy,
     assert_equal,
+    assert_true,
     define_case,
+    require_condition,
     run_query,
     send_signal,
+    wait_until,
 )
 from reproductions.support.databases import CLUSTER_FLAGS
 from reproductions.support.disasters import lose_etcd, run_metadata_restore
 from reproductions.support.replication import assert_replica_follows, start_replica
-from reproductions.support.stock import StockServer
+from reproductions.support.stock import StockServer, create_shared_directory, start_program
 
 BRANCH_COUNT = 5
 # With an archiver, all branches take their timelines from one counter.
@@ -93,3 +98,38 @@ def check_stock_servers_start_after_skipped_timelines(context):
     assert_replica_follows(replica.start_server(), uri)
     backup = StockServer(context).copy_base_backup(uri, "--wal-method=fetch").start_server(archive_mode="off")
     assert_equal("rows of the base backup", run_query(backup.uri, "TABLE orders"), [(1,)])
+
+
+@define_case(timeout_seconds=150)
+def check_pg_receivewal_fetches_every_skipped_history_file_after_disconnection(context):
+    """pg_receivewal has a slot, and is down during two swaps that skip timelines. It must store no segment of those.
+
+    Trigger: its connection breaks at the first request for a skipped timeline. Control: it does not break.
+    """
+    cluster, wal_directory = context.start_cluster(*CLUSTER_FLAGS), create_shared_directory(context)
+    uri = cluster.create_database("shop", *ARCHIVE_FLAGS)
+    run_query(uri, "CREATE TABLE orders (id int)", "SELECT pg_create_physical_replication_slot('backup', true)")
+    backup = StockServer(context).copy_base_backup(uri)
+    for index in range(4):
+        cluster.require_command("branch", "create", f"shop/test-{index}", "--cache-size", "16MB")
+        run_query(cluster.get_uri(f"shop/test-{index}"), "SELECT 1")
+        if index % 2:
+            cluster.require_command("swap", "shop")
+        run_query(uri, f"INSERT INTO orders VALUES ({index})")
+    [(name,)] = run_query(uri, "SELECT pg_walfile_name(pg_switch_wal() - 1)")
+    proxy = Proxy("tcp", FIRST_PROXY_PORT, cluster.nodes["gateway-1"]["data_port"])
+    context.callback(proxy.kill_process)
+    if context.should_inject_fault:
+        proxy.set_rules({"action": "reset_once", "pattern": "TIMELINE 4"})
+    proxy_uri = make_conninfo(uri, host="127.0.0.1", port=proxy.port, sslmode="disable")
+    flags = ("--slot=backup", "--synchronous", "--directory", wal_directory)
+    start_program(context, "pg_receivewal", "--dbname", proxy_uri, *flags)
+    require_condition(wait_until((wal_directory / name).exists, 60), f"pg_receivewal has not stored {name}")
+    require_condition(backup.recover_from_archive(wal_directory), f"the recovery failed: {backup.read_log()}")
+    assert_equal("orders after the recovery", run_query(backup.uri, "TABLE orders"), [(0,), (1,), (2,), (3,)])
+    timelines = {int(path.name[:8], 16) for path in wal_directory.iterdir() if path.suffix != ".history"}
+    assert_equal("timelines with segments", timelines, {2, 5, 8})
+    # A consumer that begins on a skipped number has the WAL of another branch.
+    with closing(psycopg.connect(uri, replication="true", autocommit=True)) as connection:
+        result = connection.pgconn.exec_(b"START_REPLICATION 0/0 TIMELINE 3")
+        assert_true(b"not in this server's history" in result.error_message, f"timeline 3 gave {result.status=}")

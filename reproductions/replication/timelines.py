@@ -1,5 +1,6 @@
 """A stock physical replica never continues with the WAL of a branch that forked before its position."""
 
+import re
 import time
 
 from reproductions.endpoints.replicas import list_replica_pids
@@ -15,12 +16,13 @@ from reproductions.harness import (
 )
 from reproductions.support.databases import CLUSTER_FLAGS, wait_for_query
 from reproductions.support.replication import assert_replica_follows, start_replica
-from reproductions.support.stock import StockServer
+from reproductions.support.stock import StockServer, run_program
 
 SUM_PRICES = "SELECT sum(price) FROM prices"
 COUNT_ORDERS = "SELECT count(*) FROM orders"
 PRICE_COUNT = 1000
 ORDER_COUNT = 20_000
+SWITCH_SEGMENT = "INSERT INTO orders VALUES (0); SELECT pg_switch_wal()"
 GET_TIMELINE = "SELECT timeline_id FROM pg_split_walfile_name(pg_walfile_name(pg_current_wal_insert_lsn()))"
 
 
@@ -101,16 +103,56 @@ def check_branches_leave_the_next_timelines_to_their_parent(context):
     assert_true(set(timelines).isdisjoint(branch_timelines), f"main has one of {branch_timelines=}")
 
 
+def find_siblings(cluster, shares_timeline):
+    """Return the names of two children of main. Of 257, at least two have the same timeline."""
+    timelines = {}
+    for index in range(257):
+        name = f"test-{index}"
+        cluster.require_command("branch", "create", f"shop/{name}", "--cache-size", "16MB")
+        [(timeline,)] = run_query(cluster.get_uri(f"shop/{name}"), GET_TIMELINE)
+        for other_name, other_timeline in timelines.items():
+            if timeline == other_timeline if shares_timeline else abs(timeline - other_timeline) > 2:
+                cluster.require_command("branch", "undelete", f"shop/{other_name}")
+                return other_name, name
+        cluster.require_command("branch", "delete", f"shop/{name}")
+        timelines[name] = timeline
+    return require_condition(False, f"no two branches match: {timelines=}")
+
+
+def count_streams(replica):
+    return len(re.findall("started streaming WAL|restarted WAL streaming", replica.log_path.read_text()))
+
+
 @define_case(timeout_seconds=400)
-def check_no_two_children_of_one_parent_share_a_timeline(context):
-    """A stock replica tells two histories apart only by their timelines. Trigger: archive_mode is off. Control: it is on."""
+def check_stock_replica_gets_no_wal_of_sibling_with_its_timeline(context):
+    """A stock replica of `writes` follows one child of main through a swap, and `writes` then moves to another.
+
+    The replica must get none of that branch's WAL, and a new replica must follow after one swap.
+    Trigger: both children began on one timeline. Control: they did not.
+    """
     cluster = context.start_cluster(*CLUSTER_FLAGS)
-    archive_flags = ("--set", "archive_mode=on", "--set", "archive_command=true")
-    cluster.create_database("shop", *(() if context.should_inject_fault else archive_flags))
-    timelines = []
-    for index in range(80):
-        cluster.require_command("branch", "create", f"shop/test-{index}", "--cache-size", "16MB")
-        [(timeline,)] = run_query(cluster.get_uri(f"shop/test-{index}"), GET_TIMELINE)
-        assert_true(timeline not in timelines, f"two of {index + 1} branches have {timeline=}")
-        timelines.append(timeline)
-        cluster.require_command("branch", "delete", f"shop/test-{index}")
+    cluster.create_database("shop")
+    uri = cluster.get_uri("shop", endpoint="writes")
+    run_query(uri, "CREATE TABLE orders (id int)")
+    first_name, second_name = find_siblings(cluster, context.should_inject_fault)
+    cluster.require_command("endpoint", "set", "shop", "writes", "--branch", first_name)
+    replica = StockServer(context).copy_base_backup(uri)
+    (replica.data_directory / "standby.signal").touch()
+    replica.start_server(primary_conninfo=uri, wal_retrieve_retry_interval="300ms", archive_mode="off")
+    cluster.require_command("swap", f"shop/{first_name}")
+    run_query(uri, "INSERT INTO orders VALUES (1)")
+    assert_replica_follows(replica, uri)
+    stream_count = count_streams(replica)
+    # With more WAL and a swap of its own, the second branch could serve the replica's position and timeline.
+    run_query(cluster.get_uri(f"shop/{second_name}"), *[SWITCH_SEGMENT] * 4)
+    cluster.require_command("endpoint", "set", "shop", "writes", "--branch", second_name)
+    backup_result = run_program("pg_basebackup", "--dbname", uri, "--target=blackhole", "-X", "none", "-c", "fast")
+    cluster.require_command("swap", f"shop/{second_name}")
+    run_query(uri, *[SWITCH_SEGMENT] * 2)
+    has_streamed = wait_until(lambda: count_streams(replica) > stream_count, 5)
+    assert_true(not has_streamed, f"the replica has received the other branch's WAL: {replica.read_log()}")
+    has_remedy = "branchline swap" in backup_result.stderr
+    assert_equal(f"refusal of a base backup ({backup_result})", has_remedy, context.should_inject_fault)
+    new_replica = start_replica(context, uri)
+    run_query(uri, "INSERT INTO orders VALUES (2)")
+    assert_replica_follows(new_replica, uri)

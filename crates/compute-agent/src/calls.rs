@@ -8,16 +8,17 @@ use std::time::Duration;
 use axum::Router;
 use branchline_compute_shared::{FILL_WAL_PAGE_SQL, WriteFence};
 use branchline_log::{GetSavedCommit, GetWriterCommit};
+use branchline_metadata::records::DatabaseRecord;
 use branchline_rpc::RpcRouter;
 use branchline_rpc::calls::access::{GetBranchVerifier, ListRoleMemberships};
 use branchline_rpc::calls::agent::*;
-use branchline_rpc::calls::archiving::CheckArchiveTimeline;
+use branchline_rpc::calls::archiving::{ArchiverState, CheckArchiveTimeline, GetArchiverState};
 use branchline_rpc::calls::conditional::{Conditional, WaitForConditionalCalls};
 use branchline_rpc::calls::dependencies::{ListRequirements, PresumeRequirements, ProbeDependencies};
 use branchline_rpc::calls::schema_diff::CompareSchemas;
 use branchline_rpc::calls::scrub::ListTablesInRanges;
 use branchline_rpc::calls::subscriptions::{DisableSubscriptions, ListDisabledSubscriptions};
-use branchline_types::{Error, Result};
+use branchline_types::{BranchId, Error, Result};
 use tokio::time::timeout;
 
 use crate::agent::Agent;
@@ -28,14 +29,27 @@ use crate::endpoint_state::run_conditional_change;
 use crate::owner_role::{create_owner_role, revoke_stale_login, set_role_login};
 use crate::role::{Assignment, Role};
 use crate::server::Server;
+use crate::settings::{AUTO_CONFIGURATION_PATH, read_configuration_file};
 use crate::subscriptions::{disable_subscriptions, list_disabled_subscriptions, stop_workers};
 use crate::superuser_password::apply_password_rotation;
 use crate::supervisor::STOP_POLL_INTERVAL;
 use crate::switchover::{attempt_switch, preview_switch};
+use crate::wal_setup::enables_archiver;
 use crate::{idleness, initialize, trial_server};
 
 const PENDING_COMMIT_TIMEOUT: Duration = Duration::from_secs(2);
 const STANDBY_WAIT_TIMEOUT: Duration = Duration::from_millis(500);
+
+async fn get_archiver_state(agent: &Agent, branch: BranchId) -> Result<ArchiverState> {
+    let server = &agent.get_primary(branch).await?.server;
+    if server.wal_service.has_archiver() {
+        return Ok(ArchiverState::Running);
+    }
+    let database = agent.cluster.context.metadata.get_required::<DatabaseRecord>(&branch.get_database()).await?;
+    let auto_configuration = read_configuration_file(&server.directory, AUTO_CONFIGURATION_PATH)?;
+    let is_enabled = enables_archiver(&database.settings, &auto_configuration);
+    Ok(if is_enabled { ArchiverState::NeedsSwap } else { ArchiverState::Disabled })
+}
 
 async fn fence_writes(server: &Server, route_version: u64, open_transaction_timeout: Duration) -> Result<()> {
     server.shared.set_write_fence(route_version, WriteFence::NewTransactions)?;
@@ -154,6 +168,7 @@ pub fn build_routes(agent: &Arc<Agent>) -> Router {
         .add_handler(|agent, CheckArchiveTimeline { branch }| async move {
             agent.get_primary(branch).await?.server.wal_service.get_archive_queue().check_timeline().await
         })
+        .add_handler(|agent, GetArchiverState { branch }| async move { get_archiver_state(&agent, branch).await })
         .add_handler(|agent, ListTablesInRanges { branch, key_ranges }| async move {
             crate::table_names::list_tables_in_ranges(&agent.get_primary(branch).await?.server.admin, &key_ranges).await
         })

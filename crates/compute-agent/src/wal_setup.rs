@@ -28,20 +28,19 @@ const SKIPPED_TIMELINES_PER_INCARNATION: u32 = 64;
 /// only by their timelines. `streamed_timelines` handles the collisions that remain.
 const FORK_TIMELINE_OFFSETS: Range<u64> = 128..384;
 
-/// Returns the value that `ALTER SYSTEM`, or else the database's settings, give to the enum `name`.
-fn find_setting<'a>(settings: &'a Settings, state: &'a ClusterState, name: &str) -> Option<&'a str> {
-    let files = state.files.iter().filter(|file| file.path == AUTO_CONFIGURATION_PATH);
-    let lines = files.flat_map(|file| file.contents.split(|byte| *byte == b'\n'));
+/// Tells whether `auto_configuration`, the file of `ALTER SYSTEM`, or else the database's `settings` enable `archive_mode`.
+pub fn enables_archiver(settings: &Settings, auto_configuration: &[u8]) -> bool {
+    let lines = auto_configuration.split(|byte| *byte == b'\n');
     let overrides = lines.filter_map(|line| str::from_utf8(line).ok()?.split_once('='));
     let mut assignments = settings.iter().map(|(key, value)| (key.as_str(), value.as_str())).chain(overrides);
-    assignments
-        .rfind(|(key, _)| key.trim().eq_ignore_ascii_case(name))
-        .map(|(_, value)| value.trim_matches([' ', '\'']))
+    let assignment = assignments.rfind(|(key, _)| key.trim().eq_ignore_ascii_case("archive_mode"));
+    let is_off = |mode: &str| ["off", "false", "no", "0"].iter().any(|spelling| mode.eq_ignore_ascii_case(spelling));
+    assignment.is_some_and(|(_, mode)| !is_off(mode.trim_matches([' ', '\''])))
 }
 
 fn has_archiver(settings: &Settings, state: &ClusterState) -> bool {
-    let is_off = |mode: &str| ["off", "false", "no", "0"].iter().any(|spelling| mode.eq_ignore_ascii_case(spelling));
-    !find_setting(settings, state, "archive_mode").is_none_or(is_off)
+    let file = state.files.iter().rfind(|file| file.path == AUTO_CONFIGURATION_PATH);
+    enables_archiver(settings, file.map_or(&[], |file| &file.contents))
 }
 
 fn take_history(state: &mut ClusterState) -> Result<TimelineHistory> {
@@ -70,7 +69,8 @@ pub async fn prepare_initial_wal(
         } else if is_fork(&metadata.get_required::<BranchRecord>(&branch).await?.value) {
             let Range { start, end } = FORK_TIMELINE_OFFSETS;
             let offset = (start + branch.get_number() % (end - start)) as u32;
-            find_unstreamed_timeline(metadata, branch.get_database(), state.control.checkpoint.timeline + offset).await?
+            find_unstreamed_timeline(metadata, branch.get_database(), state.control.checkpoint.timeline + offset)
+                .await?
         } else {
             return Ok(None);
         };
@@ -82,7 +82,8 @@ pub async fn prepare_initial_wal(
         true => allocate_timeline(metadata, branch, &state.control, position.lsn, true).await?,
         false => {
             let offset = incarnation.number * SKIPPED_TIMELINES_PER_INCARNATION;
-            find_unstreamed_timeline(metadata, branch.get_database(), state.control.checkpoint.timeline + offset).await?
+            find_unstreamed_timeline(metadata, branch.get_database(), state.control.checkpoint.timeline + offset)
+                .await?
         }
     };
     let (wal, position) = begin_timeline(state, position, timeline)?.unwrap_or((Vec::new(), position));

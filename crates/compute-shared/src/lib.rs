@@ -85,7 +85,8 @@ pub use statement_hash::hash_statement;
 pub use unlogged::{FLUSH_UNLOGGED_SQL, STAGING_DIRECTORY, UnloggedState, format_staged_name};
 pub use wal::WalBatches;
 pub use wal_service::{
-    ARCHIVE_REQUEST, ARCHIVER_VARIABLE, CLAIM_REQUEST, HISTORY_REQUEST, WAL_SERVICE_PORT, call_wal_service, encode_wal_service_reply,
+    ARCHIVE_REQUEST, ARCHIVER_VARIABLE, CLAIM_REQUEST, HISTORY_REQUEST, WAL_SERVICE_PORT, call_wal_service,
+    encode_wal_service_reply,
 };
 
 /// The name of a server's shared directory, which is a sibling of its data directory.

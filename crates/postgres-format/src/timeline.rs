@@ -69,7 +69,8 @@ impl TimelineHistory {
 
     /// Returns the gap that follows `timeline` in `self`, the history of `current_timeline`.
     pub fn find_gap(&self, timeline: u32, current_timeline: u32) -> Option<TimelineGap> {
-        let next_timeline = self.0.iter().map(|(next, _)| *next).find(|next| *next > timeline).unwrap_or(current_timeline);
+        let next_timeline =
+            self.0.iter().map(|(next, _)| *next).find(|next| *next > timeline).unwrap_or(current_timeline);
         let gap = TimelineGap { previous_timeline: timeline, next_timeline, lsn: self.find_end(timeline)? };
         gap.contains(timeline + 1).then_some(gap)
     }

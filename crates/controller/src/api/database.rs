@@ -141,7 +141,7 @@ pub struct Endpoint {
 #[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
 #[schema(as = LeftBehind)]
 pub struct DivergedCommits {
-    /// What would have prevented the move if it had not been forced.
+    /// What the move has not carried over, mostly because it was forced.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub warning: Option<String>,
     pub branch: String,

@@ -1,9 +1,10 @@
-//! Runs and awaits the swap that lets the new branch of `writes` archive.
+//! Runs and awaits the swaps that let the new branch of `writes` archive.
 
 use std::time::Duration;
 
-use branchline_rpc::calls::archiving::CheckArchiveTimeline;
-use branchline_types::{BranchId, Result};
+use branchline_metadata::records::ArchivingCursorRecord;
+use branchline_rpc::calls::archiving::{ArchiverState, CheckArchiveTimeline, GetArchiverState};
+use branchline_types::{BranchId, Result, ResultExt};
 use tokio::sync::broadcast::error::TryRecvError;
 use tokio::sync::{broadcast, watch};
 
@@ -17,20 +18,51 @@ use crate::swap::swap_compute;
 const SWAP_WAIT_TIMEOUT: Duration = Duration::from_secs(30);
 
 pub async fn run_timeline_swap(controller: &Controller, branch: BranchId) -> Result<()> {
-    tracing::info!(%branch, "swapping a server, because the archive has a higher timeline");
+    run_swap(controller, branch, &SwapCompute::default(), "the WAL archive needed a new timeline").await
+}
+
+async fn run_swap(controller: &Controller, branch: BranchId, options: &SwapCompute, cause: &str) -> Result<()> {
+    tracing::info!(%branch, cause, "swapping a server");
     let (sender, summary) = watch::channel(None);
     controller.timeline_swaps.send(TimelineSwap { branch, summary }).ok();
-    let summary = swap_compute(
-        controller,
-        &RequestId::generate(),
-        branch,
-        &SwapCompute::default(),
-        "the WAL archive needed a new timeline",
-    )
-    .await?;
+    let summary = swap_compute(controller, &RequestId::generate(), branch, options, cause).await?;
     tracing::info!(%branch, ?summary, "swapped a server to a new timeline");
     sender.send_replace(summary);
     Ok(())
+}
+
+/// Swaps the server of `target` if `source` archives, and only a new server would continue that. Returns a warning if the
+/// archive ends with the move. Call it before the route changes, because no later server archives the WAL of this one.
+pub async fn prepare_archiver(
+    controller: &Controller,
+    source: BranchId,
+    target: BranchId,
+    is_forced: bool,
+) -> Result<Option<String>> {
+    if controller.metadata.get_record::<ArchivingCursorRecord>(&source).await?.is_none() {
+        return Ok(None);
+    }
+    let preparation = async {
+        let state = call_server(controller, target, &GetArchiverState { branch: target }).await?;
+        if let ArchiverState::NeedsSwap = state {
+            let options = SwapCompute { force: is_forced, ..SwapCompute::default() };
+            run_swap(controller, target, &options, "the WAL archive needed a server with archive_mode").await.add_context(
+                || "the target's server started without archive_mode, and its swap failed (--force moves the endpoint anyway)",
+            )?;
+        }
+        Ok(state)
+    };
+    match preparation.await {
+        // `ALTER SYSTEM` is part of a branch's history, and must not prevent a restore.
+        Ok(ArchiverState::Disabled) => Ok(Some(
+            "the WAL archive ends here, because archive_mode is off on the new branch; to continue it, set archive_mode, \
+             swap the branch and take a new base backup"
+                .to_owned(),
+        )),
+        Ok(ArchiverState::Running | ArchiverState::NeedsSwap) => Ok(None),
+        Err(error) if is_forced => Ok(Some(format!("the WAL archive may end here: {error}"))),
+        Err(error) => Err(error),
+    }
 }
 
 /// A swap that the caller requests next would be refused while the automatic one runs. Returns the summary of the

@@ -15,6 +15,7 @@ use branchline_rpc::calls::endpoint_state::{DropLogicalSlots, WriteState};
 use branchline_types::{BranchId, Error, ErrorKind, Result, ResultExt};
 use futures::future::try_join_all;
 
+use super::archiving::prepare_archiver;
 use super::logins::{check_role_matches, transfer_logins};
 use super::reader::{BranchReader, call_server};
 use super::sequences::{SequenceTransfer, read_target_sequences, read_write_state};
@@ -95,6 +96,7 @@ pub async fn prepare_transfer(
     if !transfer.is_forced {
         check_target_settings(controller, database, target).await?;
     }
+    transfer.warning = prepare_archiver(controller, transfer.source, target, transfer.is_forced).await?;
     let reader = BranchReader { controller, database, branch: transfer.source };
     let preparation = async {
         transfer.searched_lsn = Some(controller.log.get_head(transfer.source).await.add_context(|| FORCE_HINT)?.lsn);
@@ -108,11 +110,15 @@ pub async fn prepare_transfer(
         Err(error) if transfer.is_forced => {
             tracing::warn!(%error, "a forced move of an endpoint continues");
             let reason = error.message.trim_start_matches(FORCE_HINT).trim_start_matches(": ");
-            transfer.warning = Some(describe_sequence_error(reason));
+            transfer.warning = join_warnings([transfer.warning.take(), Some(describe_sequence_error(reason))]);
             Ok(())
         }
         result => result,
     }
+}
+
+fn join_warnings(warnings: impl IntoIterator<Item = Option<String>>) -> Option<String> {
+    warnings.into_iter().flatten().reduce(|first, second| format!("{first}; {second}"))
 }
 
 fn describe_sequence_error(reason: impl Display) -> String {
@@ -195,7 +201,7 @@ async fn archive_transfer(controller: &Controller, target: BranchId, mut report:
         let warning = format!(
             "the logins and sequences have not reached the object store yet, so a recovery from it alone would undo them: {error}"
         );
-        report.warning = Some(report.warning.map_or(warning.clone(), |first| format!("{first}; {warning}")));
+        report.warning = join_warnings([report.warning, Some(warning)]);
     }
     report
 }
@@ -242,14 +248,14 @@ pub async fn complete_transfer(
             sequences.first_error.map_or(Ok(()), Err)
         };
         let sequence_warning = match advance_result.await {
-            Ok(()) => transfer.warning.clone(),
+            Ok(()) => None,
             Err(error) if transfer.is_forced => Some(describe_sequence_error(error)),
             Err(error) => return Err(error),
         };
         drop_stale_slots(controller, transfer, target, state.logical_slots, preconditions).await?;
         // The logins go last, because `reads` may point to the target, and a reverted move must not change its logins.
         transfer_logins(&reader, target, transfer.copies_logins.then_some(state.logins), preconditions).await?;
-        let warning = stranded.into_iter().chain(sequence_warning).reduce(|first, second| format!("{first}; {second}"));
+        let warning = join_warnings([stranded, transfer.warning.clone(), sequence_warning]);
         let unmatched_sequence_count = unmatched_sequences.len();
         unmatched_sequences.truncate(MAX_NAMED_SEQUENCES);
         Ok(Some(Transfer::Completed(TransferReport { warning, unmatched_sequences, unmatched_sequence_count })))
@@ -272,5 +278,6 @@ pub async fn complete_transfer(
     if let Err(error) = tokio::time::timeout(SLOT_DROP_TIMEOUT, slot_drop).await.map_err(Error::unavailable).flatten() {
         warning += &format!("; a logical slot's consumer that has followed another branch may skip commits: {error}");
     }
-    Ok(Some(Transfer::Completed(TransferReport { warning: Some(warning), ..Default::default() })))
+    let warning = join_warnings([Some(warning), transfer.warning.clone()]);
+    Ok(Some(Transfer::Completed(TransferReport { warning, ..Default::default() })))
 }

@@ -244,7 +244,7 @@ pub struct PendingTransfer {
     /// The source's commits up to this LSN were searched for removed sequences before the route changed.
     #[serde(default)]
     pub searched_lsn: Option<Lsn>,
-    /// What a forced move could not carry over before the route changed.
+    /// What the move could not carry over before the route changed.
     #[serde(default)]
     pub warning: Option<String>,
 }

@@ -16,3 +16,18 @@ pub struct CheckArchiveTimeline {
     pub branch: BranchId,
 }
 crate::define_call!(CheckArchiveTimeline => bool);
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct GetArchiverState {
+    pub branch: BranchId,
+}
+crate::define_call!(GetArchiverState => ArchiverState);
+
+#[derive(Debug, Serialize, Deserialize)]
+pub enum ArchiverState {
+    Running,
+    /// The server started before `archive_mode` was turned on.
+    NeedsSwap,
+    /// A new server would have no archiver either.
+    Disabled,
+}

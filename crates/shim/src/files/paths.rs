@@ -30,7 +30,7 @@ const RELATION_CACHE_SUFFIX: &str = "/pg_internal.init";
 #[derive(Clone, Copy)]
 pub struct DataPath<'a> {
     original: &'a CStr,
-    relative: &'a str,
+    pub relative: &'a str,
 }
 
 impl<'a> DataPath<'a> {

@@ -48,6 +48,7 @@ pub fn substitute_history(path: &str) -> Result<Option<Vec<u8>>> {
 pub fn redirect_segment(path: &str) -> Option<CString> {
     let gap = ANNOUNCED_GAP.get()?;
     let segment_size = get_server().get_segment_size();
-    let (_, lsn) = segment_size.parse_file_name(path.strip_prefix("pg_wal/")?).filter(|(timeline, _)| gap.contains(*timeline))?;
+    let (_, lsn) =
+        segment_size.parse_file_name(path.strip_prefix("pg_wal/")?).filter(|(timeline, _)| gap.contains(*timeline))?;
     CString::new(format!("pg_wal/{}", segment_size.format_file_name(gap.next_timeline, lsn))).ok()
 }
