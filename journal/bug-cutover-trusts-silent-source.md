@@ -13,4 +13,4 @@ Only a refusal of every cutover from a stopped source would exclude it.
 
 **Cost.** 50 connection attempts a second to a stopped source. If its machine is switched off before the cutover, that needs `--force`.
 
-**Test.** `cutover_notices_stopped_source_that_was_unreachable`.
+**Test.** `cutover_notices_stopped_source_that_was_unreachable`. `cutover_notices_stopped_source_that_ran_on_another_port` shows the rest, and is expected to fail.

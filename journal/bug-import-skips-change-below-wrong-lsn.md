@@ -13,7 +13,7 @@
 |Lower the LSN of each newer page|A page that the source has changed and written without an image would get those changes twice|
 |Read each newer page again after a checkpoint|It doubles the reads of a busy source, and forces checkpoints on it|
 
-**Limits.** The bitmap is in memory, so the check ends with a restart of the agent. It omits hash indexes, and sources with `full_page_writes=off`.
+**Limits.** The bitmap was in memory, and omitted hash indexes and sources with `full_page_writes=off`, until [a later fix](bug-import-image-check-had-gaps.md).
 
 **Cost.** 128 bytes for each 8 MB of relations with a change during the copy.
 

@@ -10,6 +10,7 @@
 
 **Limits.** Numbers are not unique. A parent reaches a child's after at least 128 swaps, or after forced recoveries. Two children of one parent begin on the same
 number with a probability of 1 in 256, and each swap adds about as much. Branches that an earlier release started keep their shared numbers.
+[A later fix](bug-siblings-share-streamed-timeline.md) refuses to stream the second history.
 
 ## The shared counter
 
@@ -25,6 +26,7 @@ found three regressions, and the last one made us undo it:
 An archiver's timelines have the same gaps. So `TIMELINE_HISTORY` of the current timeline now names every skipped number, as a timeline without WAL, which fixes the
 second row there too. The local file does not, because a WAL sender would name such a number as the next timeline. The third row remains with `archive_mode`,
 and this fix adds it at each move of `writes`, where the branch stayed on its timeline before. We kept the fix, because a replica's mixed pages cannot be repaired, while `recovery_target_timeline` reaches the later WAL.
+[Another fix](bug-pg-receivewal-skips-history-files.md) has since closed that row.
 
 |Rejected|Reason|
 |---|---|

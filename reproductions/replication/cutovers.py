@@ -198,3 +198,24 @@ def check_cutover_notices_stopped_source_that_was_unreachable(context):
     result = cluster.run_command("database", "cutover", "shop")
     is_refused = "may have commits" in result.error.get("message", "")
     assert_true(is_refused if context.should_inject_fault else result.exit_code == 0, f"cutover: {result}")
+
+
+@define_case(timeout_seconds=150)
+def check_cutover_notices_stopped_source_that_ran_on_another_port(context):
+    """The source shuts down cleanly. A refused cutover is correct after the trigger.
+
+    Trigger: it then commits for clients of another port, while its own refuses connections. Control: it stays down.
+    """
+    cluster, source = context.start_cluster(*CLUSTER_FLAGS), start_source(context)
+    start_import(cluster, source.uri)
+    source.stop_server()
+    has_stopped = wait_until(lambda: cluster.require_command("database", "list-imports")[0]["connection_error"], 30)
+    require_condition(has_stopped, "the import has not noticed the shutdown in 30 s")
+    if context.should_inject_fault:
+        source.start_server(port=source.port + 1)
+        run_query(make_conninfo(source.uri, port=source.port + 1), INSERT_100_ORDERS)
+        source.stop_server()
+    result = cluster.run_command("database", "cutover", "shop")
+    if result.exit_code == 0 or not context.should_inject_fault:
+        expected_rows = [(200 if context.should_inject_fault else 100,)]
+        assert_equal(f"rows after {result}", try_query(cluster.get_uri("shop"), COUNT_ORDERS), expected_rows)

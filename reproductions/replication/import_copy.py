@@ -267,28 +267,73 @@ def check_documented_logical_import_keeps_rows_roles_and_sequences(context):
     assert_equal("slots on the source", run_query(source.uri, "SELECT slot_name FROM pg_replication_slots"), [])
 
 
-@define_case(timeout_seconds=200)
-def check_import_keeps_change_of_page_whose_wrong_lsn_the_wal_passes(context):
-    """During the copy, a row is deleted in the source's buffers, and its WAL grows by 16 MB before the page is read.
+def import_page_with_wrong_lsn(context, index_method=None, should_restart_agent=False, **settings):
+    """During the copy, a page changes in the source's buffers, and its WAL grows by 16 MB before the page is read.
 
     Trigger: that page has an LSN 8 MB beyond the WAL, as after pg_resetwal. Control: it is intact. A failed import is correct.
     """
-    source = start_source(context, "--no-data-checksums", autovacuum="off", bgwriter_lru_maxpages=0)
+    settings |= {"autovacuum": "off", "bgwriter_lru_maxpages": 0, "wal_keep_size": "1GB"}
+    source = start_source(context, "--no-data-checksums", **settings)
     statements = ("CREATE DATABASE sales", "SELECT pg_current_wal_lsn() - '0/0'")
     [(wal_lsn,)], sales_uri = run_query(source.uri, *statements), make_conninfo(source.uri, dbname="sales")
-    statements = ("CREATE TABLE orders AS SELECT generate_series(1, 100) id", "VACUUM FREEZE orders")
-    [(relative_path,)] = run_query(sales_uri, *statements, "SELECT pg_relation_filepath('orders')")
+    run_query(sales_uri, "CREATE TABLE orders AS SELECT generate_series(1, 100) id", "VACUUM FREEZE orders")
+    if index_method:
+        run_query(sales_uri, f"CREATE INDEX ids ON orders USING {index_method} (id)")
+    [(relative_path,)] = run_query(sales_uri, f"SELECT pg_relation_filepath('{'ids' if index_method else 'orders'}')")
     source.stop_server()
-    if context.should_inject_fault:
-        with (source.data_directory / relative_path).open("r+b") as file:
+    path = source.data_directory / relative_path
+    with path.open("r+b") as file:
+        for offset in range(0, path.stat().st_size, 8192) if context.should_inject_fault else ():
+            file.seek(offset)
             file.write(struct.pack("<II", *divmod(int(wal_lsn) + (8 << 20), 1 << 32)))
     paused_import = PausedImport(context, source.start_server())
-    grow_wal = "SELECT pg_logical_emit_message(false, 'load', repeat('x', 16 << 20), true)"
-    run_query(sales_uri, "DELETE FROM orders WHERE id = 1", grow_wal)
+    if should_restart_agent:
+        paused_import.restart_agent()
+    change = "UPDATE orders SET id = 0 WHERE id = 1" if index_method else "DELETE FROM orders WHERE id = 1"
+    run_query(sales_uri, change, "SELECT pg_logical_emit_message(false, 'load', repeat('x', 16 << 20), true)")
     description = paused_import.finish_copy()
     if context.should_inject_fault and description["state"] == "failed":
         assert_true(relative_path in description["message"], f"the error lacks {relative_path=}: {description}")
         return
     paused_import.cluster.require_command("database", "cutover", "shop")
     uri = make_conninfo(paused_import.cluster.get_uri("shop"), dbname="sales")
-    assert_equal("imported rows", try_query(uri, "SELECT count(*) FROM orders"), [(99,)])
+    assert_equal("imported rows", try_query(uri, "SELECT count(*) FROM orders"), [(100 if index_method else 99,)])
+    rows = try_query(uri, "SET enable_seqscan = off", "SELECT id FROM orders WHERE id = 0")
+    assert_equal("updated rows", rows, [(0,)] if index_method else [])
+
+
+@define_case(timeout_seconds=200)
+def check_import_keeps_change_of_page_whose_wrong_lsn_the_wal_passes(context):
+    import_page_with_wrong_lsn(context)
+
+
+@define_case(timeout_seconds=200)
+def check_import_keeps_change_of_page_with_wrong_lsn_after_agent_restart(context):
+    import_page_with_wrong_lsn(context, should_restart_agent=True)
+
+
+@define_case(timeout_seconds=200)
+def check_import_keeps_change_of_page_with_wrong_lsn_without_full_page_writes(context):
+    import_page_with_wrong_lsn(context, full_page_writes="off")
+
+
+@define_case(timeout_seconds=200)
+def check_import_keeps_change_of_hash_index_page_with_wrong_lsn(context):
+    import_page_with_wrong_lsn(context, index_method="hash")
+
+
+@define_case(timeout_seconds=200)
+def check_import_accepts_hash_index_cleanup_without_page_images(context):
+    """Trigger: during the copy, VACUUM empties a hash bucket's overflow pages, and only locks its first. Control: none runs."""
+    source = start_source(context, autovacuum="off")
+    fill_table = "CREATE TABLE items AS SELECT generate_series(1, 5000) id, 1 AS kind"
+    run_query(source.uri, fill_table, "CREATE INDEX ON items USING hash (kind)")
+    paused_import = PausedImport(context, source)
+    run_query(source.uri, "DELETE FROM items WHERE id BETWEEN 1001 AND 4000 AND id % 10 > 0")
+    if context.should_inject_fault:
+        run_query(source.uri, "VACUUM items")
+    description = paused_import.finish_copy()
+    assert_equal(f"state of {description}", description["state"], "following")
+    paused_import.cluster.require_command("database", "cutover", "shop")
+    statements = ("SET enable_seqscan = off", "SELECT count(*) FROM items WHERE kind = 1")
+    assert_equal("rows of an index scan", try_query(paused_import.cluster.get_uri("shop"), *statements), [(2300,)])

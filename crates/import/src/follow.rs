@@ -249,11 +249,6 @@ impl Follower<'_> {
             collect_repairs(&record, &event, &mut self.repairs)?;
             let is_during_copy = !self.state.is_consistent_at(record.start_lsn);
             self.copy.lacks_full_page_writes |= is_during_copy && shows_disabled_full_page_writes(&record, &event);
-            // Without `full_page_writes`, the images end with the backup mode, before the copy's end is known here.
-            match &mut *self.import.imaged_pages.lock() {
-                Some(pages) if is_during_copy && !self.copy.lacks_full_page_writes => pages.check_record(&record)?,
-                pages => *pages = None,
-            }
             if is_during_copy && let Event::Checkpoint { is_shutdown, .. } = event {
                 self.copy.add_source_checkpoint(record.start_lsn, is_shutdown);
             }

@@ -68,7 +68,6 @@ pub async fn follow_imports(cluster: &Arc<ClusterClient>, checkpoint_interval: D
                     checkpoint_interval,
                     copy_progress: Default::default(),
                     consistent_lsn: Default::default(),
-                    imaged_pages: Default::default(),
                     shutdown_monitor: Default::default(),
                 };
                 AbortOnDropHandle::new(tokio::spawn(import.run_to_end(record.state.clone()).instrument(span)))
@@ -114,7 +113,6 @@ impl Import {
             let mut session = source::open_session(&self.source_uri, &build_state(Lsn::ZERO)).await?;
             let start_lsn = segment_size.get_boundary_before(copy::start_backup_mode(&mut session).await?);
             let start = first_state::find_start_position(&mut session, timeline, segment_size, start_lsn).await?;
-            *self.imaged_pages.lock() = Some(Default::default());
             (BaseBackup { start, state: build_state(start_lsn), unlogged_relation_count: 0 }, Some(session))
         };
 

@@ -10,8 +10,6 @@ use branchline_types::{BranchId, Error, Lsn, Result, Secret};
 use parking_lot::Mutex;
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::page_images::ImagedPages;
-
 pub const PROGRESS_INTERVAL: Duration = Duration::from_millis(250);
 
 pub struct Import {
@@ -24,8 +22,6 @@ pub struct Import {
     /// The copy sets this field and the next. Only the follower writes the record's state, and includes them.
     pub copy_progress: Mutex<CopyProgress>,
     pub consistent_lsn: OnceLock<Lsn>,
-    /// Present during the copy, if this process has decoded all of the WAL.
-    pub imaged_pages: Mutex<Option<ImagedPages>>,
     /// Runs `wait_for_possible_restart` since the source's last shutdown checkpoint.
     pub shutdown_monitor: Mutex<Option<AbortOnDropHandle<()>>>,
 }

@@ -26,6 +26,7 @@ use self::reader::FileReader;
 use crate::RETRY_INTERVAL;
 use crate::connection::{SourceConnection, build_protocol_error, parse_column};
 use crate::first_state::{disable_checksums, read_timeline_history};
+use crate::page_images::verify_page_images;
 use crate::record::Import;
 use crate::source::{flush_source_wal, open_session};
 
@@ -48,17 +49,33 @@ pub async fn start_backup_mode(session: &mut SourceConnection) -> Result<Lsn> {
 pub async fn copy_files(import: &Import, source: &FollowState, backup_session: Option<SourceConnection>) -> Result<()> {
     *import.copy_progress.lock() = source.copy_progress.clone();
     let mut copier = Copier { import, source, session: FileReader::new(backup_session) };
-    loop {
+    let CopyEnd { read_end_lsn, consistent_lsn } = loop {
         match copier.run_attempt().await {
             Err(error) if error.is_retryable() || error.kind == ErrorKind::Fenced => {
                 if import.copy_progress.lock().error.replace(error.message.clone()).is_none() {
                     tracing::warn!(%error, "the copy will continue from its last checkpoint");
                 }
             }
-            result => return result.map(|end_lsn| import.consistent_lsn.set(end_lsn).expect("an import has one copy")),
+            result => break result?,
         }
         tokio::time::sleep(RETRY_INTERVAL).await;
+    };
+    drop(copier);
+    while let Err(error) = verify_page_images(import, read_end_lsn).await {
+        if !error.is_retryable() {
+            return Err(error);
+        }
+        tracing::warn!(%error, "the check of the copy's WAL will start again");
+        tokio::time::sleep(RETRY_INTERVAL).await;
     }
+    import.consistent_lsn.set(consistent_lsn).expect("an import has one copy");
+    Ok(())
+}
+
+struct CopyEnd {
+    /// The source's WAL position after the last read. It precedes the end of the backup mode, which `consistent_lsn` follows.
+    read_end_lsn: Lsn,
+    consistent_lsn: Lsn,
 }
 
 /// Yields each item that still exists with its contents, in order. A started read always finishes, because dropping it
@@ -84,7 +101,7 @@ struct Copier<'a> {
 }
 
 impl Copier<'_> {
-    async fn run_attempt(&mut self) -> Result<Lsn> {
+    async fn run_attempt(&mut self) -> Result<CopyEnd> {
         let import = self.import;
         if !self.session.is_connected().await {
             self.replace_session().await?;
@@ -125,12 +142,13 @@ impl Copier<'_> {
         let last_part = destination.begin_part(true).await?;
         destination.run_request(|| last_part.finish_import()).await?;
 
+        let read_end_lsn = self.session.fetch_wal_position().await?;
         // A reply on the backup's own session also proves that the backup mode has lasted.
         let find_end = self.session.run_request(|connection| match record.copy.has_lost_backup_mode {
             true => flush_source_wal(connection, "branchline.copy", "").boxed(),
             false => stop_backup_mode(connection).boxed(),
         });
-        find_end.await
+        Ok(CopyEnd { read_end_lsn, consistent_lsn: find_end.await? })
     }
 
     /// It starts no new backup mode, whose checkpoint could delete WAL that the follower has yet to receive.

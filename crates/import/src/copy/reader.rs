@@ -122,10 +122,14 @@ impl FileReader {
         Ok(contents)
     }
 
+    pub async fn fetch_wal_position(&self) -> Result<Lsn> {
+        let rows = self.run_request(|connection| connection.run_command(WAL_POSITION_QUERY).boxed()).await?;
+        parse_column(rows.first(), 0)
+    }
+
     /// The source logs no image of a page whose LSN is beyond its WAL, and redo would skip every later change of that page.
     async fn check_page_lsn(&self, page_lsn: Lsn, page_name: &str) -> Result<()> {
-        let rows = self.run_request(|connection| connection.run_command(WAL_POSITION_QUERY).boxed()).await?;
-        match parse_column::<Lsn>(rows.first(), 0)? {
+        match self.fetch_wal_position().await? {
             wal_lsn if page_lsn <= wal_lsn => Ok(()),
             wal_lsn => Err(Error::corruption(format!(
                 "{page_name} on the source has the LSN {page_lsn}, which is beyond its WAL at {wal_lsn}; the page is \
