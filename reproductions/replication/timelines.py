@@ -15,6 +15,7 @@ from reproductions.harness import (
     wait_until,
 )
 from reproductions.support.databases import CLUSTER_FLAGS, wait_for_query
+from reproductions.support.nodes import pause_processes
 from reproductions.support.replication import assert_replica_follows, start_replica
 from reproductions.support.stock import StockServer, run_program
 
@@ -156,3 +157,17 @@ def check_stock_replica_gets_no_wal_of_sibling_with_its_timeline(context):
     new_replica = start_replica(context, uri)
     run_query(uri, "INSERT INTO orders VALUES (2)")
     assert_replica_follows(new_replica, uri)
+
+
+@define_case(timeout_seconds=150)
+def check_first_stock_replica_needs_no_etcd(context):
+    """Trigger: etcd is paused during a database's first base backup and stream. Control: it runs."""
+    cluster = context.start_cluster(*CLUSTER_FLAGS)
+    uri = cluster.create_database("shop")
+    run_query(uri, "CREATE TABLE orders (id int)")
+    with pause_processes(cluster.list_processes("etcd-1") if context.should_inject_fault else []):
+        replica = StockServer(context).copy_base_backup(uri)
+        (replica.data_directory / "standby.signal").touch()
+        replica.start_server(primary_conninfo=uri, archive_mode="off")
+        run_query(uri, "INSERT INTO orders VALUES (1)")
+        assert_replica_follows(replica, uri)

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use branchline_metadata::records::{
     BranchNameRecord, BranchRecord, ComputeRecord, DatabaseNameRecord, DatabaseRecord, DependencyTables,
-    EndpointRecord, NodeRecord, TokenGrantRecord,
+    EndpointRecord, NodeRecord, StreamedTimelinesRecord, TokenGrantRecord,
 };
 use branchline_metadata::{BackupProgress, Metadata, TableCache};
 use branchline_types::{BranchId, Result};
@@ -20,6 +20,7 @@ pub struct Records {
     pub nodes: TableCache<NodeRecord>,
     pub dependencies: DependencyTables,
     pub token_grants: TableCache<TokenGrantRecord>,
+    pub streamed_timelines: TableCache<StreamedTimelinesRecord>,
     database_names: TableCache<DatabaseNameRecord>,
     branch_names: TableCache<BranchNameRecord>,
     backup_progress: Arc<BackupProgress>,
@@ -36,6 +37,7 @@ impl Records {
             nodes,
             dependencies: DependencyTables::watch_tables(metadata).await?,
             token_grants: metadata.watch_table().await?,
+            streamed_timelines: metadata.watch_table().await?,
             database_names: metadata.watch_table().await?,
             branch_names: metadata.watch_table().await?,
             backup_progress: Arc::new(BackupProgress::start(metadata).await?),

@@ -80,7 +80,7 @@ impl WalService {
         let reader = Arc::new(SegmentReader::new(cluster.log.clone(), metadata.clone(), branch, origin.identity));
         let handler = Arc::new(Handler {
             archive_queue: ArchiveQueue::new(cluster, &reader, server, directory, has_archiver.then_some(timeline))?,
-            timeline_claims: TimelineClaims::new(metadata.clone(), branch),
+            timeline_claims: TimelineClaims::new(cluster.records.clone(), branch),
             timeline,
             has_archiver,
             origin,
