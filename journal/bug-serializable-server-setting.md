@@ -4,11 +4,12 @@
 
 **Symptom.** After `database update --set default_transaction_isolation=serializable`, sessions moved to their endpoint's first replica, and failed there with 0A000.
 
-**Cause.** A session's reported state lacks the server's own settings.
+**Cause.** A session's reported state lacks the server's own settings. A local gateway cannot read any setting, so a model-run test of it
+found the same failure with `SET` and `ALTER ROLE`.
 
 **Fix.** The restoration of a session that leaves a primary for a replica ends with `SHOW default_transaction_isolation`. With `serializable`, the gateway
 closes that backend and keeps the session on the primary. A report by the primary's backend was rejected, because an idle one has not yet read a changed setting.
 
-**Cost.** One unused login on a replica for each such session.
+**Cost.** One unused login on a replica for each such session, which then stays on the primary until it reconnects, or until a cluster gateway sees it set another level.
 
-**Test.** `serializable_database_setting_keeps_sessions_on_the_primary`.
+**Tests.** `serializable_database_setting_keeps_sessions_on_the_primary`, `serializable_sessions_of_local_gateway_survive_the_first_replica`.

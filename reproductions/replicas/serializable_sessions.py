@@ -2,6 +2,8 @@
 
 import time
 
+from psycopg.conninfo import make_conninfo
+
 from reproductions.endpoints.replicas import CREATE_COUNTER, IS_REPLICA, list_replicas
 from reproductions.harness import (
     assert_equal,
@@ -15,8 +17,10 @@ from reproductions.harness import (
     wait_until,
 )
 from reproductions.replicas.answers import start_database
+from reproductions.support.access import get_local_uri, start_local_gateway
+from reproductions.support.databases import CLUSTER_FLAGS
 from reproductions.support.nodes import pause_processes
-from reproductions.support.sessions import get_process_title
+from reproductions.support.sessions import Database, get_process_title
 
 READ = "SELECT value FROM counter"
 MAX_FALLBACK_CONNECTIONS = 8
@@ -83,3 +87,39 @@ def check_serializable_database_setting_keeps_sessions_on_the_primary(context):
         time.sleep(0.2)
         results = [try_statement(session, query) for session in (idle_session, later_session)]
         assert_equal("results of idle_session and later_session", results, [[(0, level)]] * 2)
+
+
+@define_case(timeout_seconds=180)
+def check_serializable_sessions_of_local_gateway_survive_the_first_replica(context):
+    """Trigger: the sessions use a local gateway, which cannot read their settings. Control: they use the cluster's gateway."""
+    create_role = """CREATE ROLE auditor LOGIN PASSWORD 'auditor'; GRANT SELECT ON counter TO auditor;
+        ALTER ROLE auditor SET default_transaction_isolation = serializable"""
+    database = Database(context, CREATE_COUNTER, create_role, cluster_flags=(*CLUSTER_FLAGS, "--tls"))
+    start_local_gateway(context, database.cluster)
+    uri = get_local_uri(database.reads_uri) if context.should_inject_fault else database.reads_uri
+    sessions = list(map(context.open_connection, (uri, make_conninfo(uri, user="auditor", password="auditor"))))
+    run_statement(sessions[0], "SET default_transaction_isolation = serializable")
+    database.cluster.require_command("endpoint", "update", "shop", "reads", "--replicas", 1)
+    wait_for_replica(uri)
+    time.sleep(2)
+    assert_equal("results with SET and ALTER ROLE", [try_statement(found, READ) for found in sessions], [[(0,)]] * 2)
+
+
+@define_case(timeout_seconds=180)
+def check_sessions_leave_the_primary_once_they_can_move(context):
+    """Trigger: one session is serializable, and another holds a cursor, until after the first replica's start."""
+    database, uri = start_database(context, 0, CREATE_COUNTER)
+    statements = (
+        "SET default_transaction_isolation = serializable",
+        "DECLARE report CURSOR WITH HOLD FOR TABLE counter",
+    )
+    sessions = {statement: context.open_connection(uri) for statement in statements}
+    for statement, session in sessions.items():
+        run_statement(session, statement if context.should_inject_fault else READ)
+    database.cluster.require_command("endpoint", "update", "shop", "reports", "--replicas", 1)
+    wait_for_replica(uri)
+    time.sleep(2)
+    for statement, session in sessions.items():
+        run_statement(session, "DISCARD ALL")
+        has_moved = wait_until(lambda session=session: run_statement(session, f"SELECT {IS_REPLICA}")[0][0], 20)
+        assert_true(has_moved, f"the session stayed on the primary after the end of {statement=}")

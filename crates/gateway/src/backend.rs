@@ -301,20 +301,24 @@ impl Backend {
         self.parameters.iter().filter(|(name, _)| *name != LOGIN_IDENTITY_PARAMETER)
     }
 
-    /// Must run at each `ReadyForQuery`. Returns whether the `LISTEN` registrations or the blocking reason have changed.
+    /// Must run at each `ReadyForQuery`. Returns whether the `LISTEN` registrations, the blocking reason or the settings have
+    /// changed.
     #[inline]
     pub fn apply_report(&mut self) -> SqlResult<bool> {
-        let mut affects_swaps = false;
+        let mut affects_moves = false;
         (self.ready_position, self.described_prefix) = (self.peer.get_accepted_position(), None);
         if !self.partial_report.is_empty() {
             let changes: Vec<StateChange> = decode_message(&std::mem::take(&mut self.partial_report))
                 .map_err(SqlError::create_protocol_violation)?;
             for change in changes {
-                affects_swaps |= matches!(change, StateChange::Channels(_) | StateChange::BlockingReason(_));
+                affects_moves |= matches!(
+                    change,
+                    StateChange::Channels(_) | StateChange::BlockingReason(_) | StateChange::Settings(_)
+                );
                 self.state.apply_change(change);
             }
         }
-        Ok(affects_swaps)
+        Ok(affects_moves)
     }
 
     /// Sends `requests`, and reads the responses to `requests.batch_count` batches. An `Err` leaves the backend unusable.

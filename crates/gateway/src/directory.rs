@@ -75,6 +75,10 @@ impl SessionRoute {
         self.update_member(|member| (member.is_pinned, member.needs_primary) = (is_pinned, needs_primary));
     }
 
+    pub fn is_pinned(&self) -> bool {
+        self.member.as_ref().is_some_and(|member| member.lock().is_pinned)
+    }
+
     pub fn needs_primary(&self) -> bool {
         self.member.as_ref().is_some_and(|member| member.lock().needs_primary)
     }

@@ -425,9 +425,12 @@ impl Relay {
 
     /// The state is published before the transaction's end, so a swap that sees the end reports the final state.
     fn complete_batch(&mut self, backend: &mut Backend, handle: &SessionHandle, mode: RelayMode<'_>) -> SqlResult<()> {
-        let affects_swaps = backend.apply_report()?;
-        if affects_swaps {
+        if backend.apply_report()? {
             handle.publish_state(&backend.state);
+            // The balancer never signals a session that it cannot move.
+            if handle.route.is_pinned() || handle.route.needs_primary() {
+                handle.signal.raise_signal();
+            }
         }
         let has_pending_requests = self.tracker.has_pending_requests();
         self.batches_until_loan = self.batches_until_loan.map(|count| count.saturating_sub(1));

@@ -123,16 +123,55 @@ impl AssignmentPass<'_> {
             .sort_by_key(|member| (member.assignment.is_some(), member.waiting_since.is_none(), member.waiting_since));
         let mut members: Vec<_> =
             members.iter_mut().map(|member| &mut **member).filter(|member| !member.needs_primary).collect();
+        let snapshot_server = self.find_snapshot_server(&members);
+        let snapshot_index = self.find_index(snapshot_server.as_ref());
+        let primary = Some(Server::Primary(self.branch));
+        let mut free_count = self.count_free_fallbacks(&members);
         for member in &mut members {
-            self.assign_replica(member, &mut loads, &mut returning_counts);
+            if member.shares_snapshots && snapshot_server == primary && !member.avoids_primary {
+                // `assign_primary` withdraws this until the session waits for a backend.
+                if member.assignment.is_none() && free_count > 0 {
+                    (member.assignment, free_count) = (primary.clone(), free_count - 1);
+                }
+                if member.assignment == primary {
+                    continue;
+                }
+            }
+            self.assign_replica(member, snapshot_index, &mut loads, &mut returning_counts);
         }
         self.assign_primary(&mut members);
     }
 
-    fn assign_replica(&mut self, member: &mut Member, loads: &mut [usize], returning_counts: &mut [usize]) {
+    /// Returns the server of the latest session that can have exported a snapshot, if that server takes its workers.
+    fn find_snapshot_server(&self, members: &[&mut Member]) -> Option<Server> {
+        let accepts_sessions = |server: &Server| match self.find_index(Some(server)) {
+            Some(index) => self.replicas[index].is_available(self.now),
+            None => *server == Server::Primary(self.branch),
+        };
+        (members.iter())
+            .filter(|member| member.shares_snapshots && member.location.as_ref().is_some_and(accepts_sessions))
+            .max_by_key(|member| member.arrival_time)
+            .and_then(|member| member.location.clone())
+    }
+
+    fn count_free_fallbacks(&self, members: &[&mut Member]) -> usize {
+        let primary = Some(Server::Primary(self.branch));
+        let used_count =
+            members.iter().filter(|member| member.assignment == primary || member.location == primary).count();
+        self.max_fallback_count.unwrap_or(usize::MAX).saturating_sub(used_count)
+    }
+
+    fn assign_replica(
+        &mut self,
+        member: &mut Member,
+        snapshot_index: Option<usize>,
+        loads: &mut [usize],
+        returning_counts: &mut [usize],
+    ) {
         let available_indexes = (0..loads.len()).filter(|index| self.replicas[*index].is_available(self.now));
         let index = match member.shares_snapshots {
-            true => available_indexes.min_by_key(|index| self.replicas[*index].server.compute),
+            true => available_indexes
+                .min_by_key(|index| (Some(*index) != snapshot_index, self.replicas[*index].server.compute)),
             false => available_indexes.min_by_key(|index| loads[*index]),
         };
         let Some(index) = index else { return };
@@ -166,9 +205,7 @@ impl AssignmentPass<'_> {
         for member in members.iter_mut().filter(|member| member.assignment == primary && member.location != primary) {
             member.assignment.take_if(|_| member.waiting_since.is_none());
         }
-        let used_count =
-            members.iter().filter(|member| member.assignment == primary || member.location == primary).count();
-        let mut free_count = self.max_fallback_count.unwrap_or(usize::MAX).saturating_sub(used_count);
+        let mut free_count = self.count_free_fallbacks(members);
         let mut has_queue = false;
         for member in members.iter_mut().filter(|member| member.assignment.is_none() && member.location != primary) {
             if !member.avoids_primary && (member.waiting_since.is_some() || self.max_fallback_count.is_none()) {
