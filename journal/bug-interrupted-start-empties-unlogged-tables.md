@@ -18,7 +18,7 @@ objects deleted. A replica is not promoted meanwhile. This replaces the second r
 |Both|Chosen|
 
 **Cost.** One more record at such a start, and a read of at most 64 MB of WAL after an interrupted one. A time floor from between the two
-starts still counts as a crash. 0.2.0 ignores the new field.
+starts needed [another fix](bug-time-target-empties-unlogged-tables.md). 0.2.0 ignores the new field.
 
 **Tests.** `host_pause_during_start_keeps_unlogged_rows` and `agent_stop_during_stalled_start_keeps_unlogged_rows` require the rows again.
 `pre_auth_delay` makes their signals arrive during the start, in place of five attempts.

@@ -583,6 +583,25 @@ def check_agent_stop_during_stalled_start_keeps_unlogged_rows(context):
 
 
 @define_case(timeout_seconds=150)
+def check_fork_at_time_after_interrupted_start_keeps_unlogged_rows(context):
+    """The only compute host crashes while a cleanly stopped branch starts, and a branch is created before it returns.
+
+    Trigger: that branch has `--at now`. Control: it has no target. After a commit and another crash, the rows are gone.
+    """
+    cluster = context.start_cluster("--compute-agents", 1, *FAST_STORAGE_FLAGS)
+    uri = cluster.create_database("shop", *SLOW_LOGIN_FLAGS)
+    run_query(uri, CREATE_TABLES)
+    begin_clean_restart(cluster)
+    for name, row_count in ("first", UNLOGGED_ROW_COUNT), ("second", 0):
+        cluster.kill_node("compute-agent-1")
+        time.sleep(3)
+        cluster.require_command("branch", "create", f"shop/{name}", *["--at", "now"] * context.should_inject_fault)
+        cluster.start_node("compute-agent-1")
+        assert_equal(f"unlogged rows after the {name} crash", retry_query(uri, COUNT_UNLOGGED_ROWS, 60), [(row_count,)])
+        run_query(uri, "DELETE FROM carts WHERE id = 1")
+
+
+@define_case(timeout_seconds=150)
 def check_host_pause_during_start_keeps_unlogged_rows(context):
     """Trigger: the agent and the starting postmaster pause until another host serves the branch.
 

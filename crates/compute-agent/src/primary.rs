@@ -223,7 +223,7 @@ async fn start_server(
         tokio::try_join!(prefetch.fetch_state(position.lsn), RoutePolicy::load(records, branch))?;
     stopwatch.finish_phase("state");
     state.remove_move_targets();
-    let snapshot = Snapshot::take_from(log, &mut state, branch, position).await?;
+    let snapshot = Snapshot::take_from(&factory.cluster, &mut state, branch, position).await?;
     let database = records.databases.wait_until(|cache| cache.get_record(&branch.get_database())).await;
     let LogPosition { lsn: first_lsn, commit_time: first_commit_time, .. } = position;
     let mut initial_wal = Vec::new();

@@ -12,7 +12,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use branchline_compute_shared::{DiskReserve, LocalFile, compute_page_checksum};
-use branchline_log::LogClient;
+use branchline_metadata::records::LogRecord;
 use branchline_node::NodeContext;
 use branchline_objects::classify_not_found;
 use branchline_page_protocol::StartState;
@@ -30,6 +30,7 @@ use tokio::io::AsyncWriteExt;
 
 use super::files::UnloggedFiles;
 use crate::blocking::run_blocking;
+use crate::cluster_client::ClusterClient;
 
 /// The versioned small file that holds the snapshot. It is never written to a data directory.
 pub const SNAPSHOT_PATH: &str = "branchline/unlogged-v1.json";
@@ -249,7 +250,7 @@ impl Snapshot {
     /// Removes the snapshot from `state`. If it applies to a start of `branch` at `position`, restores its part of the
     /// control file and returns it.
     pub async fn take_from(
-        log: &LogClient,
+        cluster: &ClusterClient,
         state: &mut StartState,
         branch: BranchId,
         position: LogPosition,
@@ -257,7 +258,7 @@ impl Snapshot {
         let files = &mut state.cluster.files;
         let Some(index) = files.iter().position(|file| file.path == SNAPSHOT_PATH) else { return Ok(None) };
         let snapshot: Self = serde_json::from_slice(&files.remove(index).contents).map_err(Error::corruption)?;
-        if snapshot.branch != branch || !snapshot.is_current(log, state.cluster.control.segment_size, position).await? {
+        if snapshot.branch != branch || !snapshot.is_current(cluster, state.cluster.control.segment_size, position).await? {
             return Ok(None);
         }
         state.cluster.control.unlogged_lsn = snapshot.unlogged_lsn;
@@ -265,15 +266,20 @@ impl Snapshot {
     }
 
     /// It reads WAL only after an interrupted start, so that an ordinary failover needs no archive.
-    async fn is_current(&self, log: &LogClient, segment_size: SegmentSize, position: LogPosition) -> Result<bool> {
+    async fn is_current(&self, cluster: &ClusterClient, segment_size: SegmentSize, position: LogPosition) -> Result<bool> {
         if segment_size.skip_page_header(self.preceding_lsn) == position.last_record_lsn {
             return Ok(true);
-        } else if self.start_commit_time != Some(position.commit_time)
-            || position.lsn > self.preceding_lsn + MAX_INTERRUPTED_START_BYTES
-        {
+        } else if self.start_commit_time.is_none() || position.lsn > self.preceding_lsn + MAX_INTERRUPTED_START_BYTES {
             return Ok(false);
         }
-        let wal = log.read_wal(self.branch, self.preceding_lsn..position.lsn).await;
+        // A time target on a branch without a server raises the commit time too, and then only the WAL can tell.
+        if self.start_commit_time != Some(position.commit_time) {
+            let record = cluster.context.metadata.get_required::<LogRecord>(&self.branch).await?;
+            if position.commit_time > record.get_min_commit_time() {
+                return Ok(false);
+            }
+        }
+        let wal = cluster.log.read_wal(self.branch, self.preceding_lsn..position.lsn).await;
         let wal = match wal.map_err(Error::make_unreadable_retryable) {
             Err(error) if !error.is_retryable() => {
                 tracing::warn!(%error, "the WAL of an interrupted start is unreadable, so it counts as a crash");

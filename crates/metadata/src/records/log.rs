@@ -190,8 +190,13 @@ impl LogRecord {
     pub fn get_next_start(&self) -> LogCursor {
         assert!(self.get_open_epoch().is_none(), "branch {} has an open epoch", self.branch);
         let mut start = self.get_closed_cursor();
-        start.position.commit_time = start.position.commit_time.max(self.time_floor + Duration::from_micros(1));
+        start.position.commit_time = start.position.commit_time.max(self.get_min_commit_time());
         start
+    }
+
+    /// Returns the commit time to which `time_floor` raises the start of an epoch.
+    pub fn get_min_commit_time(&self) -> Timestamp {
+        self.time_floor + Duration::from_micros(1)
     }
 
     pub fn close_epoch(&mut self, end: LogCursor) {
