@@ -327,6 +327,23 @@ def check_unlogged_rows_survive_temporary_not_found_answers(context):
     return assert_rows_or_error(uri, 1000)
 
 
+@define_case(timeout_seconds=500)
+def check_branch_starts_after_damage_to_saved_unlogged_table(context):
+    """Trigger: after a clean stop, a byte of the saved table changes on MinIO's disk, so its reads fail. Control: none does."""
+    cluster, uri = start_database(context)
+    run_query(uri, "CREATE UNLOGGED TABLE carts AS SELECT generate_series(1, 1000) id")
+    bucket_directory = cluster.get_data_directory("object-store-1")
+    cluster.require_command("cluster", "down")
+    # MinIO keeps a small object at the end of its metadata file.
+    path = max(find_paths(bucket_directory, "**/unlogged/**/xl.meta"), key=lambda path: path.stat().st_size)
+    contents = bytearray(path.read_bytes())
+    contents[-8] ^= 0xFF * context.should_inject_fault
+    path.write_bytes(contents)
+    cluster.require_command("cluster", "up")
+    rows = retry_query(uri, "SELECT count(*), (SELECT count(*) FROM carts) FROM orders", 380)
+    assert_equal("logged and unlogged rows", rows, [(1000, 0 if context.should_inject_fault else 1000)])
+
+
 @define_case(timeout_seconds=60)
 def check_unlogged_bloom_index_is_usable_after_crash(context):
     """Trigger: an unlogged table has a bloom index, and after a checkpoint the server is killed, or a branch is made.

@@ -14,7 +14,7 @@ use std::time::{Duration, Instant};
 use branchline_compute_shared::{DiskReserve, LocalFile, compute_page_checksum};
 use branchline_metadata::records::LogRecord;
 use branchline_node::NodeContext;
-use branchline_objects::classify_not_found;
+use branchline_objects::{ReadPriority, read_object};
 use branchline_page_protocol::StartState;
 use branchline_postgres_format::{
     ControlFile, Page, Record, RelationPath, ResourceManager, SegmentSize, WalDecoder, compute_crc32c,
@@ -47,7 +47,7 @@ const FORMAT_TIMEOUT: Duration = Duration::from_secs(2);
 const RETRY_DELAY: Duration = Duration::from_secs(1);
 /// A snapshot counts as damaged after this many downloads in a row have shown it.
 const MAX_DOWNLOAD_COUNT: usize = 3;
-/// An object counts as lost once it has been missing for this long. A store can be wrong about that for a while.
+/// An object counts as lost once it has been missing or unreadable for this long. A store can be wrong about that for a while.
 const MISSING_OBJECT_TIMEOUT: Duration = Duration::from_secs(300);
 /// A start logs less than this before its first transaction.
 const MAX_INTERRUPTED_START_BYTES: u64 = 64 << 20;
@@ -103,25 +103,31 @@ fn get_prefix(branch: BranchId) -> String {
     format!("{}/unlogged", branch.get_object_prefix())
 }
 
-/// Repeats a failed request, because its error makes the whole download start again.
-async fn read_range(objects: &Objects, path: &Path, range: Range<u64>) -> Result<Bytes> {
-    for _ in 1..MAX_RANGE_ATTEMPT_COUNT {
-        match objects.get_range(path, range.clone()).await {
-            Ok(bytes) => return Ok(bytes),
-            Err(_) => tokio::time::sleep(RETRY_DELAY).await,
-        }
-    }
-    objects.get_range(path, range).await.map_err(Error::unavailable)
+/// The store can be wrong for a while about a missing or unreadable object, so `download_files` waits for it.
+fn convert_lost_object(error: Error) -> Error {
+    if error.kind == ErrorKind::Corruption { Error::not_found(error.message) } else { error }
 }
 
-/// Returns the size and the chunks of an object, or `NotFound` if the object store confirms that it is missing.
+/// Repeats a failed request, because its error makes the whole download start again.
+async fn read_range(objects: &Objects, path: &Path, range: Range<u64>) -> Result<Bytes> {
+    let read_once = || read_object(&**objects, path, Some(range.clone()), ReadPriority::Foreground);
+    for _ in 1..MAX_RANGE_ATTEMPT_COUNT {
+        match read_once().await {
+            Err(error) if error.is_retryable() => tokio::time::sleep(RETRY_DELAY).await,
+            result => return result.map_err(convert_lost_object),
+        }
+    }
+    read_once().await.map_err(convert_lost_object)
+}
+
+/// Returns the size and the chunks of an object. Both give `NotFound` if the store confirms that it is missing or unreadable.
 async fn open_object(objects: &Objects, path: &Path) -> Result<(u64, impl Stream<Item = Result<Bytes>> + Unpin)> {
     let byte_count = match objects.head(path).await {
-        Err(object_store::Error::NotFound { .. }) => {
-            let error = classify_not_found(&**objects, path).await;
-            return Err(if error.kind == ErrorKind::Corruption { Error::not_found(error.message) } else { error });
+        Ok(object) => object.size,
+        Err(error) => {
+            let first_byte = read_object(&**objects, path, Some(0..1), ReadPriority::Foreground).await;
+            return Err(first_byte.map_or_else(convert_lost_object, |_| Error::unavailable(error)));
         }
-        object => object.map_err(Error::unavailable)?.size,
     };
     let starts = futures::stream::iter((0..byte_count).step_by(RANGE_BYTES as usize));
     let read_chunk = move |start| read_range(objects, path, start..byte_count.min(start + RANGE_BYTES));
@@ -258,7 +264,9 @@ impl Snapshot {
         let files = &mut state.cluster.files;
         let Some(index) = files.iter().position(|file| file.path == SNAPSHOT_PATH) else { return Ok(None) };
         let snapshot: Self = serde_json::from_slice(&files.remove(index).contents).map_err(Error::corruption)?;
-        if snapshot.branch != branch || !snapshot.is_current(cluster, state.cluster.control.segment_size, position).await? {
+        if snapshot.branch != branch
+            || !snapshot.is_current(cluster, state.cluster.control.segment_size, position).await?
+        {
             return Ok(None);
         }
         state.cluster.control.unlogged_lsn = snapshot.unlogged_lsn;
@@ -266,7 +274,12 @@ impl Snapshot {
     }
 
     /// It reads WAL only after an interrupted start, so that an ordinary failover needs no archive.
-    async fn is_current(&self, cluster: &ClusterClient, segment_size: SegmentSize, position: LogPosition) -> Result<bool> {
+    async fn is_current(
+        &self,
+        cluster: &ClusterClient,
+        segment_size: SegmentSize,
+        position: LogPosition,
+    ) -> Result<bool> {
         if segment_size.skip_page_header(self.preceding_lsn) == position.last_record_lsn {
             return Ok(true);
         } else if self.start_commit_time.is_none() || position.lsn > self.preceding_lsn + MAX_INTERRUPTED_START_BYTES {
