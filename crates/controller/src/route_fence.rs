@@ -103,13 +103,10 @@ async fn confirm_or_fence<C: Call<Response = ()>>(
             return Ok(());
         }
         let key = endpoint.get_key();
-        let (current, log) = tokio::try_join!(
-            metadata.get_required::<EndpointRecord>(&key),
-            metadata.get_required::<LogRecord>(&branch)
-        )?;
-        if !is_needed(&current) {
-            return Ok(());
-        }
+        let (current, log) =
+            tokio::try_join!(metadata.get_required::<EndpointRecord>(&key), metadata.get_record::<LogRecord>(&branch))?;
+        // A forced recovery can purge a branch at once. Without a log, no server can serve it.
+        let Some(log) = log.filter(|_| is_needed(&current)) else { return Ok(()) };
         // Without its assignment the server cannot open another epoch. Its successor loads the current routes.
         let deletion = Transaction::new()
             .require_unchanged(&current)

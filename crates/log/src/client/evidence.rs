@@ -269,7 +269,11 @@ impl LogClient {
     }
 
     /// Returns the records that depend on the WAL up to some LSN. No recovery may end the log before one of them.
-    pub(super) async fn load_dependent_records(&self, branch: BranchId) -> Result<Vec<CommitEvidence>> {
+    pub(super) async fn load_dependent_records(
+        &self,
+        branch: BranchId,
+        includes_templates: bool,
+    ) -> Result<Vec<CommitEvidence>> {
         let metadata = self.get_metadata();
         let mut evidence = Vec::new();
         if let Some(archive) = metadata.get_record::<ArchiveRecord>(&branch).await? {
@@ -279,7 +283,10 @@ impl LogClient {
             evidence.push(CommitEvidence { lsn: manifest.durable_lsn, source: format!("shard {}", manifest.shard) });
         }
         let branches = metadata.list_records::<BranchRecord>(&branch.get_database()).await?;
-        for descendant in branches.iter().filter(|descendant| descendant.deleted_at.is_none()) {
+        let is_included = |record: &BranchRecord| includes_templates || !record.is_template_version();
+        for descendant in
+            branches.iter().filter(|descendant| descendant.deleted_at.is_none() && is_included(descendant))
+        {
             if let Some(fork) = descendant.ancestry.iter().find(|fork| fork.branch == branch) {
                 evidence.push(CommitEvidence { lsn: fork.position.lsn, source: format!("branch {}", descendant.name) });
             }
@@ -295,7 +302,7 @@ impl LogClient {
         uptime: Duration,
     ) -> Result<Vec<CommitEvidence>> {
         let (records, page_servers, agents) = tokio::join!(
-            self.load_dependent_records(branch),
+            self.load_dependent_records(branch, true),
             self.ask_page_servers(branch),
             self.wait_for_compute_agents(branch, epoch, Instant::now() + AGENT_START_TIMEOUT.saturating_sub(uptime))
         );

@@ -150,7 +150,7 @@ impl LogClient {
         {
             return Ok(None);
         }
-        self.refuse_dependents(branch, end.lsn).await?;
+        self.refuse_dependents(branch, end.lsn, false).await?;
         self.discard_ingested_wal(branch, end.lsn).await?;
 
         let mut transaction = Transaction::new()
@@ -183,7 +183,7 @@ impl LogClient {
         if !self.expire_deleted_descendants(log, end.lsn).await? {
             return Ok(None);
         }
-        self.refuse_dependents(branch, end.lsn).await?;
+        self.refuse_dependents(branch, end.lsn, true).await?;
         let revision = metadata.commit_transaction(transaction).await?;
         Ok(revision.map(|_| {
             let incarnation = closed.incarnation.number;
@@ -192,12 +192,17 @@ impl LogClient {
         }))
     }
 
-    async fn refuse_dependents(&self, branch: BranchId, end_lsn: Lsn) -> Result<()> {
-        let dependent = find_later_commit(self.load_dependent_records(branch).await?, end_lsn);
-        let Some(CommitEvidence { lsn, source }) = dependent else { return Ok(()) };
+    async fn refuse_dependents(&self, branch: BranchId, end_lsn: Lsn, includes_templates: bool) -> Result<()> {
+        let mut dependents = self.load_dependent_records(branch, includes_templates).await?;
+        dependents.retain(|dependent| dependent.lsn > end_lsn);
+        if dependents.is_empty() {
+            return Ok(());
+        }
+        let describe_need = |CommitEvidence { lsn, source }| format!("{source} needs it up to {lsn}");
         Err(Error::refused(format!(
-            "the log would end at {end_lsn}, but {source} needs it up to {lsn}: bring back a log server that has that \
-             WAL, delete a branch that needs it, or create a branch at an earlier time"
+            "the log would end at {end_lsn}, but {}: bring back a log server that has that WAL, delete a branch that needs \
+             it, or create a branch at an earlier time",
+            dependents.into_iter().map(describe_need).collect::<Vec<_>>().join(", and ")
         )))
     }
 
@@ -247,14 +252,14 @@ impl LogClient {
         Ok(transaction)
     }
 
-    /// Ends the undelete window of the deleted branches that fork after `end_lsn`, so that they are purged. Returns
-    /// false after a conflict.
+    /// Ends the undelete window of the deleted branches that fork after `end_lsn`, so that they are purged. A template's
+    /// version is deleted too, because a refresh replaces it. Returns false after a conflict.
     async fn expire_deleted_descendants(&self, log: &Versioned<LogRecord>, end_lsn: Lsn) -> Result<bool> {
         let metadata = self.get_metadata();
         for descendant in metadata.list_records::<BranchRecord>(&log.branch.get_database()).await? {
             let is_lost =
                 descendant.ancestry.iter().any(|fork| fork.branch == log.branch && fork.position.lsn > end_lsn);
-            if is_lost && descendant.deleted_at.is_some() {
+            if is_lost && (descendant.deleted_at.is_some() || descendant.is_template_version()) {
                 let expired =
                     BranchRecord { deleted_at: Some(BranchRecord::LOST_HISTORY_TIME), ..descendant.value.clone() };
                 let transaction = Transaction::new().require_unchanged(log).require_unchanged(&descendant);

@@ -132,6 +132,10 @@ impl BranchRecord {
         self.get_masked_origin().map_or(Lsn::ZERO, |origin| origin.position.lsn)
     }
 
+    pub fn is_template_version(&self) -> bool {
+        matches!(self.masking, Some(Masking::Frozen(_)))
+    }
+
     /// An internal branch belongs to a template, and has no `BranchNameRecord`.
     pub fn is_internal(&self) -> bool {
         matches!(self.masking, Some(Masking::Running { .. } | Masking::Frozen(_)))
