@@ -6,8 +6,9 @@
 
 **Cause.** A copy's relation gets the copy's name in place of the table's prefix, or before its name if it has no such prefix.
 
-**Fix.** If a relation with that prefix exists too, the one without it is named by its OID, as a name that would be too long is.
+**Fix.** If a relation with that prefix exists too, the one without it is named by its OID, as a name that would be too long is. Such a name also has a hash of the copy's name:
+with only its first 12 characters, a model-run test of the fix could not restore `orders_backup_2` beside `orders_backup_1`.
 
 **Cost.** One index look-up for each relation.
 
-**Test.** `copy_keeps_indexes_whose_names_differ_only_by_prefix_of_table`.
+**Tests.** `copy_keeps_indexes_whose_names_differ_only_by_prefix_of_table`, `second_copy_with_same_prefix_is_restored`.

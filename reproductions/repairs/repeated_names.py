@@ -66,3 +66,16 @@ def check_reversal_names_table_with_non_utf8_byte_in_sql_ascii_database(context)
     actual = (result.exit_code, "public.orders" in str(result.error), shop.run_writes("SELECT total FROM orders"))
     expected = (REFUSED_EXIT_CODE, True, [(0,)]) if context.should_inject_fault else (0, False, [(10,)])
     assert_equal(f"exit code, mention of the table and total after {result}", actual, expected)
+
+
+@define_case(timeout_seconds=120)
+def check_second_copy_with_same_prefix_is_restored(context):
+    """Trigger: an unrelated view is named orders_by_total. Control: it has another name."""
+    view_name = "orders_by_total" if context.should_inject_fault else "totals"
+    shop = start_shop(
+        context, CREATE_ORDERS, f"CREATE INDEX by_total ON orders (total); CREATE VIEW {view_name} AS SELECT 1"
+    )
+    xid = commit_mistake(context, shop, "INSERT INTO orders DEFAULT VALUES")
+    for name in ("orders_backup_1", "orders_backup_2"):
+        result = restore_table(shop, xid, "--as", name)
+        assert_true(result.exit_code == 0, f"table restore --as {name}: {result}")

@@ -3,10 +3,12 @@ WITH texts AS (
     SELECT 'pg_proc'::regclass AS class, oid AS object_oid, prosrc AS source, pronamespace AS schema_oid, proconfig AS settings
     FROM pg_proc WHERE oid >= 16384
     UNION ALL
-    -- A default with the cast from text to regclass, function 1079, has no dependency. Without a relation, pg_get_expr takes no lock.
-    SELECT 'pg_class'::regclass, adrelid, pg_get_expr(adbin, 0), NULL, NULL FROM pg_attrdef WHERE adbin::text LIKE '%:funcid 1079 %'
+    -- A default with the cast from text to regclass, function 1079, has no dependency. Without a relation, pg_get_expr takes no lock,
+    -- but fails for a generation expression that reads a column.
+    SELECT 'pg_class'::regclass, adrelid, pg_get_expr(adbin, 0), NULL, NULL FROM pg_attrdef
+    WHERE adbin::text LIKE '%:funcid 1079 %' AND adbin::text NOT LIKE '%{VAR %'
     UNION ALL
-    SELECT 'pg_type'::regclass, oid, typdefault, typnamespace, NULL FROM pg_type WHERE oid >= 16384 AND typdefault LIKE '%::text)::regclass%'
+    SELECT 'pg_type'::regclass, oid, typdefault, typnamespace, NULL FROM pg_type WHERE oid >= 16384 AND typdefault LIKE '%)::regclass%'
 ), calls AS (
     SELECT DISTINCT class, object_oid, ARRAY[schema_oid, to_regnamespace('public')::oid] || ARRAY(
         SELECT (SELECT oid FROM pg_namespace WHERE nspname = btrim(part, ' "')::name)

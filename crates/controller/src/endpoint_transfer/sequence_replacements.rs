@@ -11,6 +11,9 @@ use super::sequence_positions::{
 
 const MAX_NAMED_CANDIDATES: usize = 20;
 
+/// The target's sequences, each with the hash of a user that its counterpart has at the source's head.
+type KeptUses = HashSet<(SequenceKey, i64)>;
+
 /// Yields the hash of each function and table that uses `sequence`, and whether a default names it directly.
 fn iterate_users(sequence: &Sequence) -> impl Iterator<Item = (i64, bool)> {
     let defaults = sequence.default_table_hashes.iter().map(|hash| (*hash, true));
@@ -27,21 +30,25 @@ fn get_least_progress(sequence: &Sequence) -> i128 {
 impl SourcePositions<'_> {
     pub fn check_replacements(&self, head: &[DatabaseSequences]) -> Result<()> {
         self.check_unknown_replacements(head)?;
-        self.check_function_replacements(head)?;
-        self.check_continued_ranges(head)
-    }
-
-    /// Returns the target's sequences whose counterparts a default still uses at the source's `head`.
-    fn list_kept_defaults(&self, head: &[DatabaseSequences]) -> HashSet<SequenceKey> {
-        let defaults = self.iterate_matches(head).filter(|(.., sequence)| !sequence.default_column_hashes.is_empty());
-        defaults.map(|(key, ..)| key).collect()
+        let source_sequences = iterate_source_sequences(head).map(|(_, sequence)| sequence);
+        let target_sequences = self.target.iterate_sequences().map(|(_, sequence)| sequence);
+        if source_sequences.chain(target_sequences).all(|sequence| sequence.function_hashes.is_empty()) {
+            return Ok(());
+        }
+        let kept_uses = (self.iterate_matches(head))
+            .flat_map(|(key, _, sequence)| iterate_users(sequence).map(move |(hash, _)| (key, hash)))
+            .collect();
+        self.check_function_replacements(head, &kept_uses)?;
+        self.check_continued_ranges(&kept_uses)
     }
 
     /// Refuses a used sequence of the source's `head` without a counterpart, if a function or a trigger can have taken it in
     /// place of a sequence of the target that is behind it. No catalog tells which sequence such code uses.
     fn check_unknown_replacements(&self, head: &[DatabaseSequences]) -> Result<()> {
-        let kept_keys: HashSet<_> = self.iterate_matches(head).map(|(key, ..)| key).collect();
-        let kept_default_keys = self.list_kept_defaults(head);
+        let matches: Vec<_> = self.iterate_matches(head).collect();
+        let kept_keys: HashSet<_> = matches.iter().map(|(key, ..)| *key).collect();
+        let defaults = matches.iter().filter(|(.., sequence)| !sequence.default_column_hashes.is_empty());
+        let kept_default_keys: HashSet<_> = defaults.map(|(key, ..)| *key).collect();
         for (database, sequence) in iterate_source_sequences(head) {
             if !sequence.is_called || !self.list_current_counterparts(database, sequence).is_empty() {
                 continue;
@@ -85,15 +92,7 @@ impl SourcePositions<'_> {
 
     /// Refuses a used sequence of the source's `head` that a function or a table has gained, if the same one has lost a
     /// sequence that is behind it on the target. A switch between two defaults needs no refusal, because their columns match.
-    fn check_function_replacements(&self, head: &[DatabaseSequences]) -> Result<()> {
-        let source_sequences = iterate_source_sequences(head).map(|(_, sequence)| sequence);
-        let target_sequences = self.target.iterate_sequences().map(|(_, sequence)| sequence);
-        if source_sequences.chain(target_sequences).all(|sequence| sequence.function_hashes.is_empty()) {
-            return Ok(());
-        }
-        let kept_uses: HashSet<_> = (self.iterate_matches(head))
-            .flat_map(|(key, _, sequence)| iterate_users(sequence).map(move |(hash, _)| (key, hash)))
-            .collect();
+    fn check_function_replacements(&self, head: &[DatabaseSequences], kept_uses: &KeptUses) -> Result<()> {
         let mut lost_sequences = HashMap::<_, Vec<_>>::new();
         for (key, sequence) in self.target.iterate_sequences() {
             for (hash, is_default) in iterate_users(sequence).filter(|(hash, _)| !kept_uses.contains(&(key, *hash))) {
@@ -130,14 +129,13 @@ impl SourcePositions<'_> {
         Ok(())
     }
 
-    /// Refuses a sequence that only the source has begun to use, if it starts ahead of a used one that can have lost its
-    /// users. This needs no catalog, so it also covers the application's own calls and dropped objects.
-    fn check_continued_ranges(&self, head: &[DatabaseSequences]) -> Result<()> {
-        let kept_default_keys = self.list_kept_defaults(head);
-        let candidates =
-            Vec::from_iter(self.target.iterate_sequences().filter(|(key, other)| {
-                other.is_called && self.is_shared_oid(key.1) && !kept_default_keys.contains(key)
-            }));
+    /// Refuses a sequence that only the source has begun to use, if it starts ahead of one that a function or a trigger has
+    /// stopped naming. The head need not show its user, which can be another function, a computed name or a dropped object.
+    fn check_continued_ranges(&self, kept_uses: &KeptUses) -> Result<()> {
+        let candidates = Vec::from_iter(self.target.iterate_sequences().filter(|(key, other)| {
+            let has_lost_user = other.function_hashes.iter().any(|hash| !kept_uses.contains(&(*key, *hash)));
+            other.is_called && self.is_shared_oid(key.1) && has_lost_user
+        }));
         for (key, sequence) in self.target.iterate_sequences() {
             let Some(&(last_value, true)) = self.positions.get(&key) else { continue };
             if sequence.is_called || sequence.is_locked || !sequence.default_column_hashes.is_empty() {
@@ -207,7 +205,7 @@ mod tests {
     }
 
     #[test]
-    fn first_use_is_refused_only_if_it_continues_a_sequence_that_no_default_has_kept() {
+    fn first_use_is_refused_only_if_it_continues_a_sequence_that_has_lost_a_function() {
         let build_sequence = |oid: u32, last_value, is_called, has_default: bool| Sequence {
             oid,
             name_hash: oid.into(),
@@ -217,7 +215,7 @@ mod tests {
             increment: 1,
             ..Default::default()
         };
-        for (old_has_default, old_mark, new_has_default, new_position, is_refused) in [
+        for (is_function_kept, old_mark, new_has_default, new_position, is_refused) in [
             (false, 132, false, (101, false), true),
             (true, 132, false, (101, false), false),
             (false, 200, false, (101, false), false),
@@ -225,14 +223,15 @@ mod tests {
             (false, 132, false, (1, false), false),
             (false, 132, false, (101, true), false),
         ] {
-            let old = build_sequence(1, 132, true, old_has_default);
+            let old = Sequence { function_hashes: vec![7], ..build_sequence(1, 132, true, false) };
             let new = build_sequence(2, new_position.0, new_position.1, new_has_default);
             let target = TargetSequences::new(vec![build_database(vec![old.clone(), new])]);
             let mut positions = SourcePositions::new(&target);
             positions.first_unshared_oid = Some(10);
             positions.positions.extend([((5, 1), (old_mark, true)), ((5, 2), (200, true))]);
+            let old = Sequence { function_hashes: Vec::from_iter(is_function_kept.then_some(7)), ..old };
             let head = build_database(vec![old, build_sequence(2, 200, true, new_has_default)]);
-            let description = format!("{old_has_default} {old_mark} {new_has_default} {new_position:?}");
+            let description = format!("{is_function_kept} {old_mark} {new_has_default} {new_position:?}");
             assert_eq!(positions.check_replacements(&[head]).is_err(), is_refused, "{description}");
         }
     }

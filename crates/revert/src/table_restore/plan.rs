@@ -153,11 +153,11 @@ pub async fn load_tables(
 }
 
 /// The name of the relation `c` in the result. In a copy of the root `$1[1]`, each name starts with the copy's, `$3[2]`.
-/// `x` and `ROOT_x` have the same candidate, so the former is named by its OID.
+/// `x` and `ROOT_x` have the same candidate, so the former is named by its OID. The hash differs between copies.
 const NEW_NAME: &str = "(SELECT CASE WHEN $3 IS NULL THEN c.relname WHEN c.oid = root.oid THEN $3[2]::name
         WHEN octet_length(candidate) < 64
             AND NOT EXISTS (SELECT FROM pg_class WHERE relname = concat(root.relname, '_', c.relname)::name)
-        THEN candidate::name ELSE (left($3[2], 12) || '_' || c.oid)::name END
+        THEN candidate::name ELSE concat(left($3[2], 12), '_', c.oid, '_', to_hex(hashtext($3[2])))::name END
     FROM pg_class root, concat($3[2], '_', CASE WHEN starts_with(c.relname, root.relname || '_')
         THEN substr(c.relname, length(root.relname) + 2) ELSE c.relname::text END) candidate WHERE root.oid = $1[1])";
 
