@@ -38,7 +38,8 @@ fn implies_no_commit(body: &[u8]) -> bool {
         b"40001" => is_from_shim,
         // The shim raises this code for a refusal, and encodes it only for the client's own timeout or cancel request.
         b"57014" => is_raised_by_shim(body),
-        b"57P01" => is_from_shim || severity == b"FATAL",
+        // A termination ends a wait for storage with PostgreSQL's own I/O error, of severity `ERROR`.
+        b"57P01" => true,
         b"25006" => WAS_FORCED_READ_ONLY.load(Relaxed) || explain_read_only().is_some(),
         _ => false,
     }
