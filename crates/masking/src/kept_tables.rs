@@ -40,7 +40,19 @@ async fn build_toast_queries(session: &Session<'_>, oid: u32) -> Result<Vec<(Str
     session.query_json(&query).await
 }
 
-/// Returns whether the table or its TOAST table has a byte of any other row than the visible ones.
+/// Returns pairs of queries that agree if a visible row has an added column's stored default, which only a rewrite removes.
+/// `format` calls the type's output function, and a cast could be a role's own function.
+async fn build_stored_default_queries(session: &Session<'_>, oid: u32) -> Result<Vec<(String, String)>> {
+    let query = format!(
+        "SELECT json_build_array('SELECT true::text', \
+            format('SELECT EXISTS (SELECT FROM ONLY %s WHERE format(''%%s'', %I) = %L COLLATE \"C\")::text', \
+                attrelid::regclass, attname, array_to_string(attmissingval, '')))::text \
+        FROM pg_attribute WHERE attrelid = {oid} AND atthasmissing"
+    );
+    session.query_json(&query).await
+}
+
+/// Returns whether the table, its TOAST table or its stored defaults have a byte of any other row than the visible ones.
 async fn has_residue(pool: &SessionPool<'_>, database: &str, Member { oid, .. }: &Member) -> Result<bool> {
     let query = format!(
         "SELECT json_build_array(oid::regclass::text, quote_literal(oid::regclass::text), \
@@ -50,6 +62,7 @@ async fn has_residue(pool: &SessionPool<'_>, database: &str, Member { oid, .. }:
     let session = pool.open_session(Some(database)).await?;
     let relations: Vec<(String, String, u64)> = session.query_json(&query).await?;
     let mut queries = build_toast_queries(&session, *oid).await?;
+    queries.extend(build_stored_default_queries(&session, *oid).await?);
     drop(session);
     for (name, literal, block_count) in relations {
         for start in (0..block_count).step_by(RANGE_BLOCK_COUNT as usize) {
