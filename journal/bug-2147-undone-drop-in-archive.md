@@ -25,9 +25,21 @@ contents are in no later record. So a fix must hide the record or write the cont
 |Hold those commits in the shim until the drop has committed|`dropdb` logs the record through internal calls, so the shim can only hold them for the whole statement, which includes a checkpoint. `--at-lsn` would still reach the point|
 |Refuse to give such a branch `writes`, or stop its archiving, until a base backup exists|A crash cannot be refused. Stopping the archive takes recovery from all other databases too, and a refused move prolongs the incident, while neither puts the database into an earlier backup's recovery|
 
-One option is untried. `remove_dbtablespaces` skips a directory whose `lstat` fails, so the shim can hide the directories from `dropdb`. It would then remove and log
-them after the commit, as `SET TABLESPACE` does. That record must have no XID, so it cannot come from a commit callback. Storage must also remove the
-directories at the commit, for a crash in between.
+**Logging the removal after the commit** was built, and not kept. `remove_dbtablespaces` skips a directory whose `lstat` fails. So about 40 lines of the shim hid the directories from
+`dropdb`, committed, and then removed and logged them without an XID, as `SET TABLESPACE` does. That only moves the gap between the two records:
+
+|Restore to|Row of `pg_database`|Files on the branch|Files after stock recovery|
+|---|---|---|---|
+|Just before the commit|Valid, and stock recovery has the table's row|302|301|
+|Just after the commit|Gone|301|301|
+
+In the second row, no command can remove the dropped database's files, and every later branch and base backup has them. By analysis, closing that needs three more changes:
+
+- Every shard removes the directories at the commit, which names the database among its dropped statistics.
+- A start logs the missing record for stock consumers, and a standby that lacks it is not promoted.
+- A read replica ends that database's sessions before it replays the commit. Today the removal record does that first; afterwards they would read deleted pages.
+
+A mistake in those gives a wrong answer after any `DROP DATABASE`, while the present gap gives an error.
 
 The remaining result is that of stock PostgreSQL at the same point, and it is an error, not a wrong answer: the database refuses
 connections. A base backup of the branch has the database, so `restore` asks for one when the first shard has such a removal pending at the fork
