@@ -12,9 +12,10 @@ renewed the read index only at `CommandComplete`, which those messages do not se
 received input can take a snapshot. `recv` uses the same test of the age.
 
 A `Bind` right after a `Parse` is nearly always the same statement, but only its first byte can be inspected. A wait there would deadlock with the second of
-two commands that lock the statement's table. So it ends while replay waits for a lock, and the `Bind` then fails with 40001 if its text is another.
+two commands that lock the statement's table. So it ends while replay waits for a lock. It also ends after 1 s: a model-run test showed that the first version kept an
+ordinary read on a lagging replica for 10 s. If the `Bind` then has another text, it gets a conflict, which the gateway repeats elsewhere if it can.
 
-**Cost.** A `Parse` of over 10 ms adds one wait to its request.
+**Cost.** A `Parse` of over 10 ms adds one wait of up to 1 s to its request.
 
 **Tests.** `pipelined_read_at_receive_buffer_boundary_is_fresh`, `pipelined_read_behind_slow_preparation_is_fresh`,
-`slow_parse_beside_blocked_replay_precedes_no_stale_read`.
+`read_ends_although_replay_stops_during_its_parse`, `slow_parse_beside_blocked_replay_precedes_no_stale_read`.

@@ -546,3 +546,6 @@ Neither had a violation. Later changes of the waits between pipelined statements
 |---|---|---|---|---|---|---|---|
 |53, `--no-slots --writers 4 --data-mb 32`|14|129|39,008|49, 493|65,507|415|5|
 |54, `--standby --pg-recvlogical`|13|110|19,505|25, 227|60,740|504|4|
+
+A third run, with seed 5354 and `--standby --no-slots --writers 4 --data-mb 32`, included the waits behind `Parse` and `Bind`, before their timeout of 1 s. In 14 minutes
+it had 110 faults, 24,164 commits, 59,497 reads of the replicas' endpoint and no violation.

@@ -103,6 +103,9 @@ def check_serializable_sessions_of_local_gateway_survive_the_first_replica(conte
     wait_for_replica(uri)
     time.sleep(2)
     assert_equal("results with SET and ALTER ROLE", [try_statement(found, READ) for found in sessions], [[(0,)]] * 2)
+    run_statement(sessions[0], "DISCARD ALL")
+    has_moved = wait_until(lambda: run_statement(sessions[0], f"SELECT {IS_REPLICA}")[0][0], 40)
+    assert_true(has_moved, "the session stayed on the primary after DISCARD ALL")
 
 
 @define_case(timeout_seconds=180)

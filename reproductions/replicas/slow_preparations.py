@@ -106,3 +106,23 @@ def check_slow_parse_beside_blocked_replay_precedes_no_stale_read(context):
     result = list_rows(other_responses) + list_errors(other_responses)
     assert_true(result in expected_results, f"the other statement got {other_responses}")
     return f"the other statement got {result}"
+
+
+@define_case(timeout_seconds=120)
+def check_read_ends_although_replay_stops_during_its_parse(context):
+    """A statement has a slow Parse, and another one is bound behind such a Parse. Trigger: replay stops meanwhile."""
+    database, uri, marker_path = start_slow_database(context)
+    requests = (encode_statement(SLOW_TEXT) + SYNC, encode_parse(SLOW_TEXT) + PREPARED_READ)
+    clients = [open_client(context, uri, marker_path) for _ in requests]
+    results = [
+        start_thread(client.exchange_messages, request) for client, request in zip(clients, requests, strict=True)
+    ]
+    with commit_during_requests(context, database, uri, len(requests)):
+        marker_path.touch()
+        start_time = time.monotonic()
+        responses = [result.result(60) for result in results]
+        elapsed_seconds = time.monotonic() - start_time
+    assert_equal(f"rows of {responses}", list(map(list_rows, responses)), [["{0}"], ["1"]])
+    assert_true(
+        elapsed_seconds < 9, f"the reads have waited for the timeout of an open transaction: {elapsed_seconds=:.1f}"
+    )

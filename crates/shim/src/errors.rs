@@ -51,6 +51,7 @@ pub const STALE_ROUTE: SqlState = SqlState::new(b"BL001");
 
 pub const SLOT_REFUSAL: &str = "cannot change a replication slot: the connection's endpoint is read-only";
 pub const INDEX_CONFLICT: &str = "conflict with recovery: an index of the plan can lack rows of this snapshot";
+pub const LAG_CONFLICT: &str = "the read replica cannot take a fresh snapshot, because its replay lags";
 pub const PARTITION_CONFLICT: &str = "conflict with recovery: a table has lost a partition that this snapshot has";
 pub const RESTORE_CONFLICT: &str = "conflict with recovery: this snapshot is from during the restore of a table";
 pub const REPLAY_CONFLICT: &str = "the page needs a WAL record that the read replica is still replaying";

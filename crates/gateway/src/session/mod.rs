@@ -21,7 +21,7 @@ use tokio::time::{Instant, sleep, timeout_at};
 use self::final_types::has_unverified_type;
 pub use self::idle_moves::IdleMoveSchedule;
 use self::interrupting::CANCEL_INTERVAL;
-use self::replicas::LostRequest;
+use self::replicas::{LostRequest, SerializableDefault};
 use self::spare::{SpareBackend, Succession};
 use crate::Gateway;
 use crate::backend::{Backend, InternalRequests, InternalResult, Login};
@@ -53,8 +53,7 @@ pub struct Session<'a> {
     lost_request: Option<LostRequest>,
     /// Another server of the endpoint has refused the session, as after a change of its role's password.
     was_balancing_refused: bool,
-    /// A replica has shown that the session's default isolation level is `serializable`. The state lacks a server's own settings.
-    has_serializable_server_default: bool,
+    serializable_default: Option<SerializableDefault>,
 }
 
 /// What a session keeps of the backend that it leaves.
@@ -115,7 +114,7 @@ impl<'a> Session<'a> {
             replaced_deadline: None,
             lost_request: None,
             was_balancing_refused: false,
-            has_serializable_server_default: false,
+            serializable_default: None,
         }
     }
 
@@ -260,6 +259,8 @@ impl<'a> Session<'a> {
             let is_waiting_for_server = !self.relay.tracker.is_idle() || self.unconfirmed_departure.is_some();
             let deadline = self.replaced_deadline.filter(|_| is_waiting_for_server);
             let mut timeout_exit = deadline.map(|deadline| (deadline, RelayExit::BackendClosed(None)));
+            timeout_exit =
+                timeout_exit.or_else(|| Some((self.find_isolation_check_time(&backend)?, RelayExit::Signalled)));
             if matches!(mode, RelayMode::RollBack) {
                 self.handle.activity.lock().continuation = None;
                 if is_idle_in_transaction && can_interrupt {

@@ -245,7 +245,7 @@ impl Session<'_> {
                 let values = std::mem::take(&mut result.values);
                 result.check_success()?;
                 if leaves_primary {
-                    self.check_default_isolation(&values)?;
+                    self.check_default_isolation(departure, &values)?;
                 }
                 self.repeat_unreported_requests(&mut backend).await
             };

@@ -1,8 +1,11 @@
 //! Leaves a replica that lags or is lost, and takes its unanswered requests to another server.
 
+use std::time::Duration;
+
 use branchline_rpc::calls::gateway::ServerAddress;
 
-use branchline_session_protocol::SessionState;
+use branchline_session_protocol::{SessionState, Setting};
+use tokio::time::Instant;
 
 use super::{Departure, Session, is_server_ending};
 use crate::backend::Backend;
@@ -12,6 +15,16 @@ use crate::protocol::{SqlError, SqlResult, sqlstate};
 use crate::relay::build_refusal_error;
 
 pub(super) const SHOW_DEFAULT_ISOLATION: &[u8] = b"/* branchline session state */ SHOW default_transaction_isolation";
+/// Each check costs a login on a replica, and a session can change a setting with every request.
+const MIN_ISOLATION_CHECK_INTERVAL: Duration = Duration::from_secs(10);
+
+/// A replica has shown that the session's default isolation level is `serializable`. The state lacks a server's own settings, and
+/// a local gateway can read none. It holds until the settings or the primary change.
+pub(super) struct SerializableDefault {
+    check_time: Instant,
+    settings: Vec<Setting>,
+    primary: ServerAddress,
+}
 
 /// The last request that a lost replica left unanswered.
 pub(super) struct LostRequest {
@@ -32,8 +45,11 @@ impl Departure {
 
 impl Session<'_> {
     /// Balancing never ends a session. A transaction that outlasts a swap continues on the new primary.
-    pub(super) fn update_pinning(&self, swap: &SwapState, backend: &Backend) {
+    pub(super) fn update_pinning(&mut self, swap: &SwapState, backend: &Backend) {
         let Backend { target, state, .. } = backend;
+        if self.find_isolation_check_time(backend).is_some_and(|time| time <= Instant::now()) {
+            self.serializable_default = None;
+        }
         if target.is_read_only() {
             let is_swapping = || swap.generation != 0 || self.gateway.is_replaced(target);
             let is_reader = !target.is_replica && !self.relay.tracker.is_idle() && is_swapping();
@@ -41,6 +57,13 @@ impl Session<'_> {
             let needs_primary = !target.is_replica && self.has_serializable_default(state);
             self.handle.route.set_pinned(is_reader || is_unmovable, needs_primary);
         }
+    }
+
+    /// Returns when the session must try a replica again, if its default isolation level can have changed.
+    pub(super) fn find_isolation_check_time(&self, backend: &Backend) -> Option<Instant> {
+        let known = self.serializable_default.as_ref()?;
+        let has_changed = known.settings != backend.state.settings || known.primary != backend.target.server;
+        has_changed.then(|| known.check_time + MIN_ISOLATION_CHECK_INTERVAL)
     }
 
     /// A replica would refuse each transaction that names no isolation level.
@@ -53,15 +76,19 @@ impl Session<'_> {
         }
         let contains =
             |text: &[u8], part: &[u8]| text.windows(part.len()).any(|found| found.eq_ignore_ascii_case(part));
-        self.has_serializable_server_default
+        self.serializable_default.is_some()
             || (self.login.parameters.iter())
                 .any(|(name, value)| (name.eq_ignore_ascii_case(NAME) || name == b"options") && contains(value, VALUE))
     }
 
     /// Fails if `values`, the answer to [`SHOW_DEFAULT_ISOLATION`] on a replica, show that the session needs the primary.
-    pub(super) fn check_default_isolation(&mut self, values: &[String]) -> SqlResult<()> {
-        self.has_serializable_server_default = values == ["serializable"];
-        if !self.has_serializable_server_default {
+    pub(super) fn check_default_isolation(&mut self, departure: &Departure, values: &[String]) -> SqlResult<()> {
+        self.serializable_default = (values == ["serializable"]).then(|| SerializableDefault {
+            check_time: Instant::now(),
+            settings: departure.state.settings.clone(),
+            primary: departure.target.server.clone(),
+        });
+        if self.serializable_default.is_none() {
             return Ok(());
         }
         self.handle.route.set_pinned(false, true);

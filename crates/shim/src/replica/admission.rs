@@ -132,10 +132,11 @@ pub fn renew_read_index() {
     accept_invalidations();
 }
 
-/// Like `renew_read_index`, but it never waits for replay that waits for a lock. Returns whether a snapshot can follow.
+/// Like `renew_read_index`, but it waits neither for replay that waits for a lock, nor for longer than `MOVE_TIMEOUT`. Returns
+/// whether a snapshot can follow.
 pub fn try_renew_read_index() -> bool {
     let previous_time = ADMISSION_TIME.get();
-    wait_for_read_index(Some(Instant::now() + ADMISSION_TIMEOUT));
+    wait_with_timeout(Some(Instant::now() + ADMISSION_TIMEOUT), Some(MOVE_TIMEOUT));
     accept_invalidations();
     ADMISSION_TIME.get() != previous_time
         || previous_time.is_some_and(|time| time.elapsed() < MAX_POSTPONED_AGE)
@@ -164,6 +165,11 @@ pub fn renew_routes() {
 /// Before `postponement_deadline`, it also returns without a read index while replay waits for a lock or for this process's pin.
 /// The two would otherwise wait for each other, until replay cancels a transaction that was about to end.
 fn wait_for_read_index(postponement_deadline: Option<Instant>) {
+    wait_with_timeout(postponement_deadline, None);
+}
+
+/// After `timeout`, it returns without a read index.
+fn wait_with_timeout(postponement_deadline: Option<Instant>, timeout: Option<Duration>) {
     let must_postpone = || {
         postponement_deadline.is_some_and(|deadline| Instant::now() < deadline)
             // SAFETY: the function only reads this process's pins.
@@ -179,7 +185,9 @@ fn wait_for_read_index(postponement_deadline: Option<Instant>) {
         process_interrupts();
         let duration = start_time.elapsed();
         let format_message = || format!("the read replica has not caught up with the primary in {duration:.1?}");
-        if duration >= MOVE_TIMEOUT && can_repeat_request() {
+        if timeout.is_some_and(|timeout| duration >= timeout) {
+            return true;
+        } else if duration >= MOVE_TIMEOUT && can_repeat_request() {
             raise_error(sys::FATAL, STALE_ROUTE, format_message());
         } else if duration >= ADMISSION_TIMEOUT {
             raise_error(sys::FATAL, ADMIN_SHUTDOWN, format_message());

@@ -24,7 +24,7 @@ use super::admission::{
 };
 use super::received_input::{count_received_bytes, peek_message};
 use super::simple_expressions::has_reading_expression;
-use crate::errors::{SERIALIZATION_FAILURE, raise_error};
+use crate::errors::{LAG_CONFLICT, SERIALIZATION_FAILURE, raise_error};
 use crate::interception::builtins::intercept_builtins;
 use crate::interception::{Call, Interception, define_checks};
 use crate::postgres::sys::{self, Oid, PlannedStmt};
@@ -232,8 +232,7 @@ fn prepare_binding() {
 fn finish_binding() {
     HAS_BOUND_PORTAL.set(true);
     if BINDABLE_TEXT_HASH.take().is_some_and(|hash| hash != hash_statement_text()) {
-        let message = "the read replica cannot take a fresh snapshot while its replay waits for a lock";
-        raise_error(sys::ERROR, SERIALIZATION_FAILURE, message.to_owned());
+        raise_error(sys::ERROR, SERIALIZATION_FAILURE, LAG_CONFLICT.to_owned());
     }
     finish_preparation();
 }
