@@ -17,6 +17,7 @@ from psycopg.pq import TransactionStatus
 from reproductions.harness import (
     REFUSED_EXIT_CODE,
     QueryFailure,
+    SetupError,
     assert_equal,
     assert_true,
     define_case,
@@ -415,31 +416,48 @@ def check_promotion_that_waits_for_a_core_restarts_no_server(context):
     return f"pause_micros={swap.result().value['swap']['pause_micros']}"
 
 
-@define_case(timeout_seconds=120)
+def pause_log_servers_in_promotion(cluster, blocker):
+    """Return the result of a swap, and whether the pause began before the end of the replacement's recovery."""
+
+    def count_promotions():
+        paths = cluster.directory.glob("logs/compute-agent-*.log")
+        return sum(path.read_bytes().count(b"received promote request") for path in paths)
+
+    log_processes, earlier_count = cluster.list_processes(*cluster.list_nodes("log-server")), count_promotions()
+    require_condition(wait_until(lambda: not find_startup_process(cluster), 30), "an earlier recovery has not ended")
+    run_statement(blocker, "BEGIN; SELECT pg_current_xact_id()")
+    swap = start_thread(cluster.run_command, "swap", "shop", timeout_seconds=100)
+    startup = wait_until(lambda: find_startup_process(cluster), 60)
+    require_condition(startup, "the replacement has not started")
+    run_statement(blocker, "COMMIT")
+    wait_until(lambda: count_promotions() > earlier_count, 60, 0.002)
+    with pause_processes(log_processes):
+        with pause_processes([startup]):
+            # After the end of recovery, a stopped process would count as a hang of the new primary.
+            is_recovering = os.path.exists(f"/proc/{startup.pid}/cwd/standby.signal")
+            time.sleep(2.2 * is_recovering)
+        time.sleep(4.8 * is_recovering)
+    return swap.result(), is_recovering
+
+
+@define_case(timeout_seconds=240)
 def check_promotion_that_waits_for_log_servers_restarts_no_server(context):
     """Trigger: the log servers pause for 7 s at the promotion, which outlasts its first lease. Control: nothing pauses."""
     cluster = context.start_cluster(*FAST_STORAGE_FLAGS)
     uri = cluster.create_database("shop")
     blocker = context.open_connection(uri)
     # A promotion resets each unlogged relation, which leaves time to pause it.
-    run_statement(blocker, "".join(f"CREATE UNLOGGED TABLE sessions_{index} AS SELECT 1;" for index in range(200)))
-    run_statement(blocker, "BEGIN; CREATE TABLE orders ()")
-    log_processes = cluster.list_processes(*cluster.list_nodes("log-server"))
-    swap = start_thread(cluster.run_command, "swap", "shop", timeout_seconds=100)
-    startup = wait_until(lambda: find_startup_process(cluster), 60)
-    require_condition(startup, "the replacement has not started")
-    run_statement(blocker, "COMMIT")
-    if context.should_inject_fault:
-        log_paths = list(cluster.directory.glob("logs/compute-agent-*.log"))
-        wait_until(lambda: any(b"received promote request" in path.read_bytes() for path in log_paths), 60, 0.002)
-        with pause_processes(log_processes):
-            with pause_processes([startup]):
-                # After the end of recovery, a stopped process would count as a hang of the new primary.
-                is_recovering = os.path.exists(f"/proc/{startup.pid}/cwd/standby.signal")
-                time.sleep(2.2 * is_recovering)
-            time.sleep(4.8 * is_recovering)
-    actual = swap.result().exit_code, retry_query(uri, "TABLE sessions_0", 30)
-    assert_equal(f"exit code of {swap.result()}, and the unlogged rows", actual, (0, [(1,)]))
+    run_statement(blocker, "".join(f"CREATE UNLOGGED TABLE sessions_{index} AS SELECT 1;" for index in range(500)))
+    for attempt_count in range(1, 16):
+        if context.should_inject_fault:
+            result, is_final = pause_log_servers_in_promotion(cluster, blocker)
+        else:
+            result, is_final = cluster.run_command("swap", "shop"), True
+        actual = result.exit_code, retry_query(uri, "TABLE sessions_0", 30)
+        assert_equal(f"exit code of {result}, and the unlogged rows", actual, (0, [(1,)]))
+        if is_final:
+            return f"{attempt_count=}"
+    raise SetupError("each pause began after the end of recovery")
 
 
 def wait_for_exit(process):

@@ -19,6 +19,7 @@ pub enum Duty {
     ReplicateExternally,
 }
 
+/// A swap sends it between releases in a positional format, so a new field belongs in `Routing`.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Duties {
     /// The latest route version that granted a duty, by duty and endpoint name.
@@ -32,10 +33,6 @@ pub(crate) struct Duties {
     lacks_backup: bool,
     /// The token that owns the branch has more storage than it may.
     exceeds_storage_limit: bool,
-    /// The agent has yet to compare the server's collation versions with those of the branch's indexes.
-    holds_workers: bool,
-    /// A move of `writes` to the branch has completed.
-    has_received_writes: bool,
 }
 
 impl Routing {
@@ -49,9 +46,15 @@ impl Routing {
         self.duties.grants.keys().any(|(granted, _)| *granted == duty)
     }
 
-    /// Tells whether `writes` points or has pointed to the branch, which then has production's commits.
+    /// Tells whether `writes` points or has pointed to the branch. A swap's replacement inherits the duty and the fence.
     pub fn has_had_writes(&self) -> bool {
-        self.duties.has_received_writes || self.get_write_fence(None) != WriteFence::None
+        self.has_received_writes
+            || self.has_had_duty(Duty::ReplicateExternally)
+            || self.get_write_fence(None) != WriteFence::None
+    }
+
+    pub fn holds_workers(&self) -> bool {
+        self.holds_workers
     }
 
     pub fn refuses_clients(&self) -> bool {
@@ -60,10 +63,6 @@ impl Routing {
 
     pub fn exceeds_storage_limit(&self) -> bool {
         self.duties.exceeds_storage_limit
-    }
-
-    pub fn holds_workers(&self) -> bool {
-        self.duties.holds_workers
     }
 
     pub fn lacks_backup(&self) -> bool {
@@ -107,11 +106,11 @@ impl SharedServer {
     }
 
     pub fn set_holds_workers(&self, holds_workers: bool) -> Result<()> {
-        self.update_routing(|routing| routing.duties.holds_workers = holds_workers)
+        self.update_routing(|routing| routing.holds_workers = holds_workers)
     }
 
     pub fn mark_writes_received(&self) -> Result<()> {
-        self.update_routing(|routing| routing.duties.has_received_writes = true)
+        self.update_routing(|routing| routing.has_received_writes = true)
     }
 
     pub fn set_lacks_backup(&self, lacks_backup: bool) -> Result<()> {

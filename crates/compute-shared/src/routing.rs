@@ -35,6 +35,10 @@ pub struct Routing {
     /// Only gateways evaluate the rules, so other hosts must not connect directly.
     pub has_access_rules: bool,
     pub branch_login: Option<BranchLogin>,
+    /// The agent has yet to compare the server's collation versions with those of the branch's indexes.
+    pub(crate) holds_workers: bool,
+    /// A move of `writes` to the branch has completed.
+    pub(crate) has_received_writes: bool,
 }
 
 /// What a branch refuses after the read-write endpoint has left it. One route version passes through these in order.

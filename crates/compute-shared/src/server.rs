@@ -161,6 +161,8 @@ impl SharedServer {
             duties: Default::default(),
             has_access_rules: false,
             branch_login: None,
+            holds_workers: false,
+            has_received_writes: false,
         };
         header.routing.store_routing(&routing)?;
         DirBuilder::new()
