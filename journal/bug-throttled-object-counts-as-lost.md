@@ -16,6 +16,9 @@
 **Fix.** Each decision that cannot be undone retries such an error, through `make_unreadable_retryable`. The message says to delete the object if it is really lost.
 An unreadable index copy is replaced only by a complete one. A page read waits for 60 s, in which the store can recover or the repair can end. Warming does not wait.
 
+The same test of damaged objects found the opposite: after bit rot in an unrecorded archive object, `branch recover` failed with only the store's own error. It now has
+that message too (`branch_recover_names_unreadable_archive_object_and_succeeds_without_it`). Skipping the object would lose commits whenever the cause is throttling.
+
 These callers were safe. Merges leave a damaged range in place, a rebuild stores equal contents, and second copies are restored from intact ones. Ingest retries.
 An append to the archive refers to the unreadable root. `metadata restore` refuses or reports. Unlogged snapshots and hot sets are not read with `read_object`.
 

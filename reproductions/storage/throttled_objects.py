@@ -7,6 +7,7 @@ from reproductions.compute.unlogged import SLOW_LOGIN_FLAGS, assert_rows_or_repo
 from reproductions.harness import (
     SERVICE_ROLES,
     assert_equal,
+    assert_true,
     define_case,
     kill_processes,
     require_condition,
@@ -17,6 +18,7 @@ from reproductions.harness import (
 )
 from reproductions.metadata.etcd_loss import insert_and_archive, start_backup_proxy
 from reproductions.metadata.unarchived_commits import start_service_nodes
+from reproductions.storage.damaged_copies import change_stored_byte
 from reproductions.storage.layers import CHECKSUM_QUERY, Bucket
 from reproductions.storage.repairs import read_cold_checksum
 from reproductions.support.databases import (
@@ -88,12 +90,8 @@ def check_repair_keeps_throttled_index_copy_of_lost_layer(context):
     assert_equal("whether the index copy is unchanged", bucket.send_request("GET", copy_key) == contents, True)
 
 
-@define_case(timeout_seconds=300)
-def check_branch_recover_keeps_archived_wal_behind_throttled_object(context):
-    """Only the bucket is left, and its metadata backup lacks the last archive objects.
-
-    Trigger: the earlier ones are throttled during a first `branch recover`. Control: they are not.
-    """
+def restore_backup_without_last_wal(context):
+    """Return the stopped cluster, its proxy, the URI, and the archive objects with the first 2,000 of 3,000 rows."""
     cluster, uri = start_database(context, settings=FAST_ARCHIVING)
     proxy = start_backup_proxy(cluster)
     insert_and_archive(cluster, uri)
@@ -104,6 +102,16 @@ def check_branch_recover_keeps_archived_wal_behind_throttled_object(context):
     erase_nodes_together(cluster, cluster.list_nodes("etcd", *SERVICE_ROLES))
     proxy.set_rules()
     require_equal("exit code of metadata restore", restore_metadata(cluster).exit_code, 0)
+    return cluster, proxy, uri, recorded_keys
+
+
+@define_case(timeout_seconds=300)
+def check_branch_recover_keeps_archived_wal_behind_throttled_object(context):
+    """Only the bucket is left, and its metadata backup lacks the last archive objects.
+
+    Trigger: the earlier ones are throttled during a first `branch recover`. Control: they are not.
+    """
+    cluster, proxy, uri, recorded_keys = restore_backup_without_last_wal(context)
     throttle_objects(context, proxy, recorded_keys)
     start_service_nodes(cluster)
     recovery = start_thread(cluster.run_command, "branch", "recover", "shop/main", "--accept-data-loss")
@@ -112,6 +120,24 @@ def check_branch_recover_keeps_archived_wal_behind_throttled_object(context):
     if recovery.result().exit_code != 0:
         cluster.require_command("branch", "recover", "shop/main", "--accept-data-loss")
     assert_equal("rows after the recovery", wait_for_query(uri, COUNT_ORDERS, 60), [(3000,)])
+
+
+@define_case(timeout_seconds=300)
+def check_branch_recover_names_unreadable_archive_object_and_succeeds_without_it(context):
+    """Like the previous case. Trigger: MinIO cannot read the last archive object, which looks like throttling. Control: it can."""
+    cluster, _, uri, _ = restore_backup_without_last_wal(context)
+    bucket = Bucket(cluster)
+    key = max(list_keys(bucket, "/wal/"))
+    start_service_nodes(cluster)
+    if context.should_inject_fault:
+        change_stored_byte(cluster, key)
+        result = cluster.run_command("branch", "recover", "shop/main", "--accept-data-loss")
+        message = result.error.get("message", "")
+        assert_true(key in message and "delete it" in message, f"branch recover: {result}")
+        bucket.send_request("DELETE", key)
+    cluster.require_command("branch", "recover", "shop/main", "--accept-data-loss")
+    rows = wait_for_query(uri, COUNT_ORDERS, 60)
+    assert_true(rows in ([(2000,)], [(3000,)]), f"{rows=} after the recovery")
 
 
 @define_case(timeout_seconds=300)

@@ -1,11 +1,12 @@
 //! Finds the archive objects that a restored metadata backup does not refer to.
 
 use branchline_metadata::records::{ArchiveExtent, ArchiveRecord, LogCursor, LogRecord, WriterTag};
+use branchline_objects::{ReadPriority, read_object};
 use branchline_postgres_format::SegmentSize;
 use branchline_types::{Error, Lsn, Result};
 use futures::TryStreamExt;
+use object_store::ObjectMeta;
 use object_store::path::Path;
-use object_store::{ObjectMeta, ObjectStoreExt};
 
 use super::{Archive, Root, SourceEpoch};
 use crate::protocol::messages::Chunk;
@@ -97,8 +98,10 @@ impl Archive {
     }
 
     async fn find_root_extent(&self, object: &ArchiveExtent) -> Result<ArchiveExtent> {
-        let response = self.objects.get(&self.get_path(object)).await.map_err(Error::unavailable)?;
-        let root_offset = find_last_frame_offset(&response.bytes().await.map_err(Error::unavailable)?)?;
+        let result = read_object(&*self.objects, &self.get_path(object), None, ReadPriority::Foreground).await;
+        // A retry repeats the listing, so it does not see an object that has been deleted.
+        let bytes = result.map_err(|error| Error::unavailable(error.make_unreadable_retryable()))?;
+        let root_offset = find_last_frame_offset(&bytes)?;
         Ok(ArchiveExtent { byte_range: root_offset..object.byte_range.end, ..*object })
     }
 
