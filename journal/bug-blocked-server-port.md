@@ -11,16 +11,17 @@ opens only a part of `server_ports`, or none on one host, has the same effect.
 
 **Fix.** Each gateway collects the addresses of its failed connections, and the leader fetches them once a second. It then has all gateways, and the
 server's agent, connect to each. If only the agent can, for 10 s, a primary or a replica is replaced. The successor can be on the same host, where it gets
-the next port. A host is left out if the gateways cannot reach another of its servers either, so a fault that all servers share ends none.
+the next port. It must be on a host where a gateway reaches another server, so a fault that all servers share ends none.
 
 |Option|Why not|
 |---|---|
 |Give the test's agents separate ports|It hides a path whose failure nobody reports|
 |Probe every server each second|Each probe makes a postmaster fork|
 |Record the fault for the whole host|One port would move all its servers, and in the failed run no usable host would remain|
+|Also try a host without servers|My first version did. A model-run test of the fix blocked all ports: each move emptied a host, so the moves never ended, and open connections did|
 |Trust the gateways alone|An overloaded postmaster's full backlog drops connections too|
 
-**Cost.** One call to each gateway a second. If all ports are blocked and some host has no server, servers move with the usual backoff.
+**Cost.** One call to each gateway a second. A server stays if no other is reachable, as in a cluster with only one.
 
 **Also seen.** With eight such cuts in a row, each following the primary within 5 s, a write waited for over 50 s in 4 of 8 runs, and in 1 of 4 without this fix.
 That is the [backoff of repeated moves](failure-detection.md), which passes 10 s only at the fifth move. The case has two such cuts.

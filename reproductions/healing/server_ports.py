@@ -59,8 +59,8 @@ def check_replica_on_a_blocked_port_is_replaced(context):
 
 @define_case(timeout_seconds=200)
 def check_servers_stay_while_all_their_ports_are_blocked(context):
-    """Trigger: the gateway cannot open a new connection to any server. Control: it can."""
-    cluster, group_id = start_cluster(context, 1)
+    """Trigger: the gateway cannot open a new connection to any server, and one host has none. Control: it can."""
+    cluster, group_id = start_cluster(context, 3)
     uris = [cluster.get_uri("shop/main"), cluster.create_database("other")]
     connections = [context.open_connection(uri) for uri in uris]
 

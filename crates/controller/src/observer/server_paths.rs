@@ -72,36 +72,49 @@ pub async fn update_blocked_addresses(controller: &Controller) {
     let probes = stream::iter(servers)
         .map(|(host, address)| async move { is_address_blocked(controller, &host, &address).await.then_some(address) });
     let results: Vec<_> = probes.buffer_unordered(MAX_CONCURRENT_PROBES).collect().await;
-    *controller.observations.blocked_addresses.lock() = results.into_iter().flatten().collect();
+    let mut addresses: HashSet<_> = results.into_iter().flatten().collect();
+    let hosts = list_reachable_nodes(controller, NodeRole::ComputeAgent).into_iter().map(|node| node.name).collect();
+    // A fault that all servers share must not end their open connections.
+    if !addresses.is_empty() && filter_reachable_hosts(controller, hosts, &addresses).await.is_empty() {
+        addresses.clear();
+    }
+    *controller.observations.blocked_addresses.lock() = addresses;
 }
 
-/// Tells whether a gateway reaches another server on `host`, or returns `None` if that has no other.
-async fn probe_other_server(controller: &Controller, current: &ComputeRecord, host: &NodeName) -> Option<bool> {
-    let mut statuses = controller.compute_statuses.list_records(&());
-    statuses.retain(|status| {
-        status.node == *host && status.id != current.get_primary().id && get_client_address(status).is_some()
-    });
-    let status = statuses.choose(&mut rand::rng())?.clone();
-    Some(probe_from_gateways(controller, get_client_address(&status)?).await.contains(&Some(true)))
+/// Returns those of `hosts` on which a gateway reaches a random server that is not at one of `blocked_addresses`.
+async fn filter_reachable_hosts(
+    controller: &Controller,
+    hosts: HashSet<NodeName>,
+    blocked_addresses: &HashSet<String>,
+) -> Vec<NodeName> {
+    let statuses = controller.compute_statuses.list_records(&());
+    let mut probes = Vec::new();
+    for host in hosts.into_iter().filter(|host| is_host_usable(controller, host)) {
+        let addresses =
+            statuses.iter().filter(|status| status.node == host).filter_map(|status| get_client_address(status));
+        let addresses: Vec<_> = addresses.filter(|address| !blocked_addresses.contains(*address)).collect();
+        if let Some(&address) = addresses.choose(&mut rand::rng()) {
+            probes.push(
+                async move { probe_from_gateways(controller, address).await.contains(&Some(true)).then_some(host) },
+            );
+        }
+    }
+    join_all(probes).await.into_iter().flatten().collect()
 }
 
-/// Returns those of `other_hosts` and the primary's own host on which its successor is likely to be reachable. It fails if
-/// there is none, because a fault that all servers share must not end their open connections.
+/// Returns those of `other_hosts` and the primary's own host that have a reachable server. It fails if there is none.
 pub async fn select_reachable_hosts(
     controller: &Controller,
     current: &ComputeRecord,
     other_hosts: Vec<NodeName>,
 ) -> Result<Vec<NodeName>> {
-    let own_host = &current.get_primary().node;
-    let mut hosts = HashSet::<_>::from_iter(other_hosts.into_iter().chain([own_host.clone()]));
-    hosts.retain(|host| is_host_usable(controller, host));
-    let probes = hosts.into_iter().map(|host| async { (probe_other_server(controller, current, &host).await, host) });
-    let results = join_all(probes).await;
-    let has_failure = results.iter().any(|(result, _)| *result == Some(false));
-    let is_candidate = |(result, host): &(Option<bool>, NodeName)| result.unwrap_or(host != own_host || !has_failure);
-    let hosts: Vec<_> = results.into_iter().filter(is_candidate).map(|(_, host)| host).collect();
+    let hosts = other_hosts.into_iter().chain([current.get_primary().node.clone()]).collect();
+    let blocked_addresses = controller.observations.blocked_addresses.lock().clone();
+    let hosts = filter_reachable_hosts(controller, hosts, &blocked_addresses).await;
     if hosts.is_empty() {
-        return Err(Error::unavailable("the server stays; no gateway can connect to the other hosts' servers either"));
+        return Err(Error::unavailable(
+            "the server stays; no gateway can connect to another server on its possible hosts",
+        ));
     }
     Ok(hosts)
 }
