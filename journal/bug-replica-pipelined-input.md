@@ -19,3 +19,6 @@ ordinary read on a lagging replica for 10 s. If the `Bind` then has another text
 
 **Tests.** `pipelined_read_at_receive_buffer_boundary_is_fresh`, `pipelined_read_behind_slow_preparation_is_fresh`,
 `read_ends_although_replay_stops_during_its_parse`, `slow_parse_beside_blocked_replay_precedes_no_stale_read`.
+
+**Open.** The rest of a `Bind` of over 8 kB still waits in `recv`, where that deadlock ends the connection with 40001:
+`statement_with_long_parameter_survives_consecutive_locks`.

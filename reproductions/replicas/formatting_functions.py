@@ -21,6 +21,21 @@ from reproductions.support.stock import create_shared_directory
 
 ROW_COUNT = 1_000_000
 REPORT = f"SELECT count(format_amount(amount)) FROM generate_series(1, {ROW_COUNT}) AS amount"
+# The domain's check fails on the old value, unless application_name marks the first call.
+CREATE_READERS = """
+CREATE FUNCTION read_stable() RETURNS int STABLE LANGUAGE sql AS 'SELECT value FROM counter';
+CREATE DOMAIN known_value AS int CHECK (VALUE <= read_stable() OR current_setting('application_name') = 'first call');
+CREATE TYPE holder AS (value known_value);
+CREATE TYPE label AS ENUM ('a');
+CREATE FUNCTION convert_label(label) RETURNS json STABLE LANGUAGE sql AS 'SELECT to_json(value) FROM counter';
+CREATE CAST (label AS json) WITH FUNCTION convert_label(label)"""
+READING_EXPRESSIONS = (
+    "read_stable()",
+    "(xpath('//value/text()', table_to_xml('counter', false, false, '')))[1]::text",
+    "to_json('a'::label)::text",
+    "(jsonb_populate_record(NULL::holder, jsonb_build_object('value', 1))).value",
+    "(concat('{', 1, '}')::known_value[])[1]",
+)
 
 
 @define_case(timeout_seconds=120)
@@ -49,19 +64,19 @@ def check_report_with_formatting_function_needs_no_replay(context):
 def check_reading_expression_after_busy_loop_is_fresh(context):
     """A function polls a file without a sleep, and then reads in an expression. Trigger: replay is paused during a commit."""
     marker_path = create_shared_directory(context) / "marker"
-    expressions = ("read_stable()", "(xpath('//value/text()', table_to_xml('counter', false, false, '')))[1]::text")
+    # It is a query, so it initializes no simple expression.
+    poll = f"""WITH RECURSIVE poll AS (SELECT UNION ALL SELECT FROM poll WHERE (pg_stat_file('{marker_path}', true)).size IS NULL)
+        SELECT count(*) FROM poll"""
     statements = [
-        f"""CREATE FUNCTION read_{index}() RETURNS int LANGUAGE plpgsql AS $$ BEGIN
-            WHILE (pg_stat_file('{marker_path}', true)).size IS NULL LOOP END LOOP; RETURN {expression}; END $$"""
-        for index, expression in enumerate(expressions)
+        f"CREATE FUNCTION read_{index}() RETURNS int LANGUAGE plpgsql AS $$ BEGIN PERFORM ({poll}); RETURN {expression}; END $$"
+        for index, expression in enumerate(READING_EXPRESSIONS)
     ]
-    create_reader = "CREATE FUNCTION read_stable() RETURNS int STABLE LANGUAGE sql AS 'SELECT value FROM counter'"
-    database, uri = start_database(context, 1, CREATE_COUNTER, create_reader, *statements)
-    requests = [(context.open_connection(uri), f"SELECT read_{index}()") for index in range(len(expressions))]
+    database, uri = start_database(context, 1, CREATE_COUNTER, CREATE_READERS, *statements)
+    requests = [(context.open_connection(uri), f"SELECT read_{index}()") for index in range(len(statements))]
     # A function's first call also prepares its plans, which waits.
     marker_path.touch()
-    for request in requests:
-        run_statement(*request)
+    for connection, query in requests:
+        run_statement(connection, f"SET LOCAL application_name = 'first call'; {query}")
     marker_path.unlink()
     results = [start_thread(try_statement, *request) for request in requests]
     condition = "state = 'active' AND query LIKE 'SELECT read%'"
@@ -69,4 +84,6 @@ def check_reading_expression_after_busy_loop_is_fresh(context):
         time.sleep(0.1)
         marker_path.touch()
         time.sleep(0.5)
-    assert_equal(f"results of {expressions}", [result.result(60) for result in results], [[(1,)]] * len(requests))
+    assert_equal(
+        f"results of {READING_EXPRESSIONS}", [result.result(60) for result in results], [[(1,)]] * len(requests)
+    )

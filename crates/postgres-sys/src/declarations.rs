@@ -288,6 +288,8 @@ declare_postgres_interface! {
         RBM_ZERO_AND_CLEANUP_LOCK: c_uint;
         RBM_ZERO_AND_LOCK: c_uint;
         RBM_ZERO_ON_ERROR: c_uint;
+        RECORDARRAYOID: Oid;
+        RECORDOID: Oid;
         RELNAMENSP: c_int;
         RELOID: c_int;
         RESOURCE_RELEASE_AFTER_LOCKS: ResourceReleasePhase;
@@ -327,12 +329,31 @@ declare_postgres_interface! {
         TYPENAMENSP: c_int;
         TYPEOID: c_int;
         T_AlterTableStmt: c_uint;
+        T_ArrayExpr: NodeTag;
         T_BitmapIndexScan: NodeTag;
+        T_BoolExpr: NodeTag;
+        T_BooleanTest: NodeTag;
+        T_CaseExpr: NodeTag;
+        T_CaseTestExpr: NodeTag;
+        T_CoalesceExpr: NodeTag;
+        T_CoerceViaIO: NodeTag;
+        T_Const: NodeTag;
         T_CopyStmt: NodeTag;
         T_CustomScan: c_uint;
+        T_DistinctExpr: NodeTag;
         T_ErrorSaveContext: NodeTag;
+        T_FuncExpr: NodeTag;
         T_IndexScan: NodeTag;
+        T_List: NodeTag;
+        T_MinMaxExpr: NodeTag;
+        T_NullIfExpr: NodeTag;
+        T_NullTest: NodeTag;
+        T_OpExpr: NodeTag;
+        T_Param: NodeTag;
+        T_RelabelType: NodeTag;
         T_ReturnSetInfo: NodeTag;
+        T_SQLValueFunction: NodeTag;
+        T_ScalarArrayOpExpr: NodeTag;
         T_TriggerData: NodeTag;
         T_VariableSetStmt: NodeTag;
         VAR_SET_MULTI: VariableSetKind;
@@ -704,6 +725,7 @@ declare_postgres_interface! {
         ) -> *mut PlannedStmt;
         fn planstate_tree_walker_callback(state: *mut PlanState, context: *mut c_void) -> bool;
         fn shmem_request_hook_type();
+        fn tree_walker_callback(node: *mut Node, context: *mut c_void) -> bool;
     }
 
     variables {
@@ -1029,6 +1051,8 @@ declare_postgres_interface! {
         fn enable_timeout_after(timeout: TimeoutId, delay_ms: c_int);
         fn enable_timeout_at(timeout: TimeoutId, time: TimestampTz);
         fn errcode(code: c_int) -> c_int;
+        fn exprType(expression: *const Node) -> Oid;
+        fn expression_tree_walker_impl(node: *mut Node, walker: tree_walker_callback, context: *mut c_void) -> bool;
         fn geterrcode() -> c_int;
         fn HoldingBufferPinThatDelaysRecovery() -> bool;
         fn errfinish(file: *const c_char, line: c_int, function: *const c_char);

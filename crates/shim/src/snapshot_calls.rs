@@ -46,7 +46,9 @@ fn pop_snapshot(call: Call) -> usize {
 
 fn initialize_simple_expression(call: Call) -> usize {
     enter_expression();
-    let result = simple_expressions::run_initialization(|| call.run_original());
+    let expression = std::ptr::with_exposed_provenance_mut(call.arguments[0]);
+    // SAFETY: it is the argument of `ExecInitExprWithParams`.
+    let result = unsafe { simple_expressions::run_initialization(expression, || call.run_original()) };
     leave_expression();
     result
 }
