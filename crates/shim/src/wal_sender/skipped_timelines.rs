@@ -32,14 +32,15 @@ pub fn substitute_history(path: &str) -> Result<Option<Vec<u8>>> {
         if gap.contains(timeline + 1) {
             history.insert_entry(timeline + 1, lsn);
         }
-        // PostgreSQL then omits the copy, without which `pg_receivewal` fails. It ignores the client's part of this one.
+    } else if let Some(gap) = history.find_gap(timeline, current_timeline) {
+        ANNOUNCED_GAP.set(Some(gap));
+        history.insert_entry(timeline + 1, gap.lsn);
+    }
+    if history.find_end(timeline) == Some(lsn) {
+        // PostgreSQL omits the copy, without which `pg_receivewal` fails. It ignores the client's part of this one.
         put_message(COPY_BOTH_RESPONSE, &[0; 3]);
         put_message(COPY_DONE, &[]);
-        return Ok(Some(history.encode_file()));
     }
-    let Some(gap) = history.find_gap(timeline, current_timeline) else { return Ok(None) };
-    ANNOUNCED_GAP.set(Some(gap));
-    history.insert_entry(timeline + 1, gap.lsn);
     Ok(Some(history.encode_file()))
 }
 
