@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use branchline_jobs::{GetJobProgress, JobStatus, JobTask, ReadJobOutput, RunJob, SnapshotId, format_snapshot_prefix};
 use branchline_metadata::Transaction;
-use branchline_metadata::records::{BranchNameRecord, BranchRecord, ComputeRecord, DatabaseRecord, Masking};
+use branchline_metadata::records::{BranchNameRecord, BranchRecord, ComputeRecord, DatabaseRecord, LogRecord, Masking};
 use branchline_types::{BranchId, ComputeId, Error, Lsn, NodeName, Result};
 use futures::future::{join_all, try_join_all};
 use serde::de::DeserializeOwned;
@@ -142,6 +142,8 @@ struct Supervisor<'a> {
     task: JobTask,
     job: String,
     snapshots: BTreeMap<SnapshotId, BranchId>,
+    /// The `Incarnation::number` of `source` at the job's first start, if the job commits rows.
+    source_incarnation: Option<u32>,
     /// The server of the last call.
     last_server: Option<ComputeId>,
     /// The job can have started again: after its own failure, on another server, or after its agent's restart.
@@ -154,6 +156,10 @@ async fn wait_for_branch_backup(controller: &Controller, branch: BranchId) -> Re
     let Some(name) = controller.metadata.get_record::<BranchNameRecord>(&key).await? else { return Ok(()) };
     let result = controller.backup_progress.wait_for_revision(name.revision, BACKUP_TIMEOUT).await;
     result.map_err(|error| Error::internal(format!("branch {} is new: {}", key.1, error.message)))
+}
+
+async fn load_incarnation(controller: &Controller, branch: BranchId) -> Result<u32> {
+    Ok(controller.metadata.get_required::<LogRecord>(&branch).await?.incarnation.number)
 }
 
 /// Runs `task` on the server of `branch`, with snapshots from the history of `source`.
@@ -177,11 +183,15 @@ pub async fn run_job<T: DeserializeOwned>(
         task,
         job: job.clone(),
         snapshots,
+        source_incarnation: None,
         last_server: None,
         may_have_restarted: false,
     };
     let commits_rows = request.get_operation().is_some_and(|record| record.operation.commits_rows());
     if commits_rows {
+        let build_transaction = || async { Ok((Transaction::new(), load_incarnation(controller, source).await?)) };
+        let step = format!("incarnation-{source}");
+        supervisor.source_incarnation = Some(request.commit_once(controller, &step, build_transaction).await?);
         request.commit_once(controller, START_STEP, || async { Ok((Transaction::new(), ())) }).await?;
     }
     let result = supervisor.wait_for_result().await;
@@ -225,6 +235,15 @@ impl Supervisor<'_> {
     async fn advance_job(&mut self) -> Result<Option<Result<(Value, NodeName)>>> {
         let Self { controller, database, branch, .. } = *self;
         let server = computes::ensure_server(controller, branch, Priority::TestBranch).await?;
+        // A recovery precedes the start of its first server, so no such server gets the task.
+        if let Some(number) = self.source_incarnation
+            && load_incarnation(controller, self.source).await? != number
+        {
+            return Err(Error::internal(
+                "a forced recovery has ended the branch's log, so the job's XIDs and LSNs can now mean other commits; \
+                 find its target again with `history`",
+            ));
+        }
         self.may_have_restarted |= self.last_server.replace(server.id).is_some_and(|last| last != server.id);
         let (job, task, snapshots) = (self.job.clone(), self.task.clone(), self.snapshots.clone());
         let call = RunJob { job, branch, compute: server.id, task, snapshots };
