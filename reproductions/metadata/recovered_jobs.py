@@ -27,7 +27,10 @@ def check_forced_recovery_ends_running_reversal(context):
         return
     erase_nodes_together(cluster, cluster.list_nodes("log-server", "compute-agent"))
     cluster.require_command("cluster", "up")
-    recovery = cluster.run_command("branch", "recover", "--all", "--accept-data-loss")
-    require_condition(recovery.exit_code == 0, f"branch recover: {recovery}")
+    # Step 4 of the procedure: the job's temporary branches were created from the lost commits.
+    for branch in cluster.require_command("branch", "list", "shop"):
+        if branch["name"].startswith("job-"):
+            cluster.require_command("branch", "delete", f"shop/{branch['name']}")
+    cluster.require_command("branch", "recover", "--all", "--accept-data-loss")
     result = reversal.result()
     assert_true(result.exit_code == 1 and "forced recovery" in result.error["message"], f"revert: {result}")

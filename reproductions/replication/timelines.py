@@ -159,6 +159,33 @@ def check_stock_replica_gets_no_wal_of_sibling_with_its_timeline(context):
     assert_replica_follows(new_replica, uri)
 
 
+@define_case(timeout_seconds=400)
+def check_stream_of_sibling_with_same_timeline_is_refused(context):
+    """Trigger: both children are on one timeline at the move. Control: they are not."""
+    cluster = context.start_cluster(*CLUSTER_FLAGS)
+    cluster.create_database("shop")
+    uri = cluster.get_uri("shop", endpoint="writes")
+    run_query(uri, "CREATE TABLE orders (id int)")
+    first_name, second_name = find_siblings(cluster, context.should_inject_fault)
+    cluster.require_command("endpoint", "set", "shop", "writes", "--branch", first_name)
+    replica = StockServer(context).copy_base_backup(uri)
+    (replica.data_directory / "standby.signal").touch()
+    replica.start_server(primary_conninfo=uri, wal_retrieve_retry_interval="300ms", archive_mode="off")
+    run_query(uri, "INSERT INTO orders VALUES (1)")
+    assert_replica_follows(replica, uri)
+    stream_count = count_streams(replica)
+    run_query(cluster.get_uri(f"shop/{second_name}"), *[SWITCH_SEGMENT] * 4)
+    cluster.require_command("endpoint", "set", "shop", "writes", "--branch", second_name)
+    for step in ("move", "swap", "restart"):
+        if step == "swap":
+            cluster.require_command("swap", f"shop/{second_name}")
+        if step == "restart":
+            replica.stop_server()
+            replica.try_start()
+        has_streamed = wait_until(lambda: count_streams(replica) > stream_count, 4)
+        assert_true(not has_streamed, f"the replica has streamed after the {step}: {replica.read_log()}")
+
+
 @define_case(timeout_seconds=150)
 def check_first_stock_replica_needs_no_etcd(context):
     """Trigger: etcd is paused during a database's first base backup and stream. Control: it runs."""
