@@ -8,7 +8,8 @@
 **Cause.** Only a rewrite of the table removes a stored default, and the check for residue read only pages.
 
 **Fix.** A stored default that no visible row has counts as residue. Rewriting every table with a stored default was rejected: most old tables have one, and would stop sharing their pages.
+The first version sent the value to the job, and a model-run test of the fix had a template refused for a Latin-1 byte in a `SQL_ASCII` database.
 
 **Cost.** A search for the first row with each stored default, which is a further scan if there is none. Not measured.
 
-**Tests.** `template_lacks_overwritten_stored_default_of_kept_table`, `template_shares_kept_table_whose_rows_have_its_stored_defaults`.
+**Tests.** `template_lacks_overwritten_stored_default_of_kept_table`, `template_shares_kept_table_whose_rows_have_its_stored_defaults`, `template_accepts_stored_default_that_is_not_utf8`.

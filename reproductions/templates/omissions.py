@@ -1,5 +1,7 @@
 """An old value that a template keeps, and changes that `branch diff` omits."""
 
+from psycopg.conninfo import make_conninfo
+
 from reproductions.harness import assert_equal, define_case, run_query
 from reproductions.templates.masking import create_masked_branch, create_template, start_shop
 
@@ -40,3 +42,19 @@ def check_schema_diff_reports_change_of_builtin_text_search_configuration(contex
         cluster.get_uri("shop/a"), f"ALTER TEXT SEARCH CONFIGURATION {name} ALTER MAPPING FOR asciiword WITH simple"
     )
     assert_equal("change count", len(cluster.require_command("branch", "diff", "shop/a")["changes"]), 1)
+
+
+@define_case(timeout_seconds=120)
+def check_template_accepts_stored_default_that_is_not_utf8(context):
+    """Trigger: an added column's default has a Latin-1 byte. Control: only a row has that byte."""
+    cluster, uri = start_shop(
+        context, "CREATE DATABASE legacy ENCODING 'SQL_ASCII' LOCALE 'C' LOCALE_PROVIDER libc TEMPLATE template0"
+    )
+    default = r"E'K\xf6ln'" if context.should_inject_fault else "'Bonn'"
+    run_query(
+        make_conninfo(uri, dbname="legacy", client_encoding="UTF8"),
+        "CREATE TABLE depots (id int); INSERT INTO depots VALUES (1)",
+        rf"ALTER TABLE depots ADD city text DEFAULT {default}; INSERT INTO depots VALUES (2, E'K\xf6ln')",
+    )
+    result = create_template(cluster)
+    assert_equal(f"exit_code of template create ({result})", result.exit_code, 0)

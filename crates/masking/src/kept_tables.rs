@@ -41,12 +41,13 @@ async fn build_toast_queries(session: &Session<'_>, oid: u32) -> Result<Vec<(Str
 }
 
 /// Returns pairs of queries that agree if a visible row has an added column's stored default, which only a rewrite removes.
-/// `format` calls the type's output function, and a cast could be a role's own function.
+/// `format` calls the type's output function, and a cast could be a role's own function. The value stays on the server,
+/// because it need not be valid UTF-8.
 async fn build_stored_default_queries(session: &Session<'_>, oid: u32) -> Result<Vec<(String, String)>> {
     let query = format!(
         "SELECT json_build_array('SELECT true::text', \
-            format('SELECT EXISTS (SELECT FROM ONLY %s WHERE format(''%%s'', %I) = %L COLLATE \"C\")::text', \
-                attrelid::regclass, attname, array_to_string(attmissingval, '')))::text \
+            format('SELECT EXISTS (SELECT FROM ONLY %s WHERE format(''%%s'', %I) COLLATE \"C\" = (SELECT array_to_string(attmissingval, '''') \
+                FROM pg_attribute WHERE attrelid = %s AND attnum = %s))::text', attrelid::regclass, attname, attrelid, attnum))::text \
         FROM pg_attribute WHERE attrelid = {oid} AND atthasmissing"
     );
     session.query_json(&query).await

@@ -103,7 +103,25 @@ fn get_prefix(branch: BranchId) -> String {
     format!("{}/unlogged", branch.get_object_prefix())
 }
 
-/// The store can be wrong for a while about a missing or unreadable object, so `download_files` waits for it.
+/// The store can be wrong for a while about a missing or unreadable object. Returns `NotFound` only if `read` has given
+/// nothing else for `MISSING_OBJECT_TIMEOUT`.
+async fn wait_for_object<T, F: Future<Output = Result<T>>>(read: impl Fn() -> F) -> Result<T> {
+    let mut first_failure_time = None;
+    loop {
+        match read().await {
+            Err(error)
+                if error.kind == ErrorKind::NotFound
+                    && first_failure_time.get_or_insert_with(Instant::now).elapsed() <= MISSING_OBJECT_TIMEOUT =>
+            {
+                tracing::warn!(%error, "the start waits up to {MISSING_OBJECT_TIMEOUT:?} for the unlogged relations");
+            }
+            result => return result,
+        }
+        crate::start_progress::report_start_progress();
+        tokio::time::sleep(RETRY_DELAY).await;
+    }
+}
+
 fn convert_lost_object(error: Error) -> Error {
     if error.kind == ErrorKind::Corruption { Error::not_found(error.message) } else { error }
 }
@@ -120,17 +138,22 @@ async fn read_range(objects: &Objects, path: &Path, range: Range<u64>) -> Result
     read_once().await.map_err(convert_lost_object)
 }
 
-/// Returns the size and the chunks of an object. Both give `NotFound` if the store confirms that it is missing or unreadable.
-async fn open_object(objects: &Objects, path: &Path) -> Result<(u64, impl Stream<Item = Result<Bytes>> + Unpin)> {
-    let byte_count = match objects.head(path).await {
-        Ok(object) => object.size,
+async fn read_size(objects: &Objects, path: &Path) -> Result<u64> {
+    match objects.head(path).await {
+        Ok(object) => Ok(object.size),
         Err(error) => {
             let first_byte = read_object(&**objects, path, Some(0..1), ReadPriority::Foreground).await;
-            return Err(first_byte.map_or_else(convert_lost_object, |_| Error::unavailable(error)));
+            Err(first_byte.map_or_else(convert_lost_object, |_| Error::unavailable(error)))
         }
-    };
+    }
+}
+
+/// Returns the size and the chunks of an object. Both give `NotFound` if it stays missing or unreadable.
+async fn open_object(objects: &Objects, path: &Path) -> Result<(u64, impl Stream<Item = Result<Bytes>> + Unpin)> {
+    let byte_count = wait_for_object(|| read_size(objects, path)).await?;
     let starts = futures::stream::iter((0..byte_count).step_by(RANGE_BYTES as usize));
-    let read_chunk = move |start| read_range(objects, path, start..byte_count.min(start + RANGE_BYTES));
+    let read_chunk =
+        move |start| wait_for_object(move || read_range(objects, path, start..byte_count.min(start + RANGE_BYTES)));
     Ok((byte_count, starts.map(read_chunk).buffered(RANGE_CONCURRENCY)))
 }
 
@@ -312,18 +335,12 @@ impl Snapshot {
 
     /// Returns `Corruption` only if the snapshot is damaged for good. After any error, `files` are unusable.
     pub async fn download_files(&self, objects: &Objects, files: &UnloggedFiles) -> Result<()> {
-        let start_time = Instant::now();
         let mut download_count = 0;
         loop {
             let ranges = futures::stream::iter(self.list_objects()).map(Ok);
             let download_object = |indexes| self.download_object(objects, files, indexes);
             match ranges.try_for_each_concurrent(TRANSFER_CONCURRENCY, download_object).await {
-                Err(error) if error.kind == ErrorKind::NotFound => {
-                    if start_time.elapsed() > MISSING_OBJECT_TIMEOUT {
-                        return Err(Error::corruption(error.message));
-                    }
-                    tracing::warn!(%error, "the start waits up to {MISSING_OBJECT_TIMEOUT:?} for the unlogged relations");
-                }
+                Err(error) if error.kind == ErrorKind::NotFound => return Err(Error::corruption(error.message)),
                 Err(error) if error.kind == ErrorKind::Corruption && download_count + 1 < MAX_DOWNLOAD_COUNT => {
                     download_count += 1
                 }
