@@ -128,8 +128,11 @@ async fn check_limited_token(cluster: &TestCluster) {
     cluster.run_json(&[&token, "branch", "create", "shop/nested", "--from", "own"]).await;
     let client =
         connect_to_uri(&get_text(&cluster.run_json(&[&token, "uri", "shop/nested"]).await["uri"])).await.unwrap();
-    let query = "SELECT FROM customers JOIN orders ON secret_email = secret_customer WHERE secret_email !~ 'RAW'";
+    let query = "SELECT FROM customers JOIN orders ON secret_email = secret_customer WHERE secret_email !~ 'RAWMARK'";
     assert_eq!(client.execute(query, &[]).await.unwrap(), 100);
+    // A hash keeps capitals, so one of 100 has these three by chance in 3% of the runs, and five in under 1e-9.
+    let row_count = client.execute("SELECT FROM customers WHERE secret_email ~ 'RAW'", &[]).await.unwrap();
+    assert!(row_count < 5, "row_count={row_count} hashes have kept a part of the marker");
     for source in ["shop", "shop/main", "shop/first", "shop/earlier"] {
         cluster.expect_failure(3, &[&token, "branch", "create", "shop/other", "--from", source]).await;
         cluster.expect_failure(3, &[&token, "uri", source]).await;
