@@ -45,6 +45,27 @@ def check_schema_diff_reports_change_of_builtin_text_search_configuration(contex
 
 
 @define_case(timeout_seconds=120)
+def check_schema_diff_lists_exactly_the_changed_predefined_objects(context):
+    cluster, _ = start_shop(
+        context,
+        """CREATE ROLE clerk; CREATE EXTENSION unaccent; CREATE EXTENSION hstore VERSION '1.7'; CREATE EXTENSION citext;
+        CREATE SCHEMA tools; CREATE TABLE notes (id int)""",
+    )
+    cluster.require_command("branch", "create", "shop/a")
+    run_query(
+        cluster.get_uri("shop/a"),
+        """ALTER TEXT SEARCH DICTIONARY english_stem (STOPWORDS); ALTER FUNCTION md5(text) OWNER TO clerk;
+        ALTER FUNCTION unaccent(text) IMMUTABLE; COMMENT ON TYPE notes IS 'row'; COMMENT ON TYPE notes[] IS 'array';
+        DROP TEXT SEARCH CONFIGURATION danish; CREATE EXTENSION pg_trgm; ALTER EXTENSION hstore UPDATE;
+        ALTER EXTENSION citext SET SCHEMA tools""",
+    )
+    names = sorted(change["name"] for change in cluster.require_command("branch", "diff", "shop/a")["changes"])
+    expected_names = ["citext", "hstore", "pg_catalog.danish", "pg_catalog.english_stem"]
+    expected_names += ["pg_catalog.md5(pg_catalog.text)", "pg_trgm", "public.notes", "public.notes[]"]
+    assert_equal("changed objects", names, [*expected_names, "public.unaccent(pg_catalog.text)"])
+
+
+@define_case(timeout_seconds=120)
 def check_template_accepts_stored_default_that_is_not_utf8(context):
     """Trigger: an added column's default has a Latin-1 byte. Control: only a row has that byte."""
     cluster, uri = start_shop(

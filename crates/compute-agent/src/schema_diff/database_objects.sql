@@ -31,11 +31,11 @@ SELECT tableoid, oid, 0, NULL, NULL, NULL, concat_ws(E'\n', pg_get_constraintdef
     (SELECT string_agg(DISTINCT concat(CASE tgenabled WHEN 'D' THEN 'DISABLE' WHEN 'R' THEN 'ENABLE REPLICA' ELSE 'ENABLE ALWAYS' END,
         ' TRIGGER ON ', tgrelid::regclass, ' EXECUTE ', tgfoid::regproc) COLLATE "C", E'\n')
     FROM pg_trigger WHERE tgconstraint = pg_constraint.oid AND tgenabled <> 'O'))
-FROM pg_constraint WHERE contype <> 't' AND (contype <> 'n' OR NOT convalidated OR conrelid = 0 OR connoinherit OR conislocal AND coninhcount > 0
-    OR (tableoid, oid) IN (SELECT classoid, objoid FROM pg_description));
+FROM pg_constraint WHERE contype <> 't' AND (contype <> 'n' OR NOT convalidated OR conrelid = 0 OR connoinherit OR conislocal AND coninhcount > 0)
+    OR (tableoid, oid) IN (SELECT classoid, objoid FROM pg_description);
 
--- Built-in objects, members of extensions, tables' row types, system columns and sequences' columns have no definition here, but
--- users can change their privileges. The second column says so of an object that a user has created.
+-- Built-in objects and members of extensions have initial privileges. Tables' row types, system columns and sequences' columns have no
+-- definition here, but users can change their privileges. The second column says so of an object that a user has created.
 SELECT catalog, id, column_number, owner, privileges, acl_kind, 'CHANGED PRIVILEGES' FROM (
     SELECT tableoid, false, oid, 0, proowner, proacl, 'f' FROM pg_proc
     UNION ALL SELECT tableoid, false, oid, 0, relowner, relacl, CASE relkind WHEN 'S' THEN 's' ELSE 'r' END FROM pg_class
@@ -100,6 +100,7 @@ SELECT tableoid, oid, 0, typowner, typacl, 'T', CASE typtype
     ELSE concat_ws(' ', 'INPUT', typinput, 'OUTPUT', typoutput, 'INTERNALLENGTH', typlen) END
 FROM pg_type
 WHERE typtype <> 'm' AND (typarray <> 0 OR NOT typisdefined) AND (typrelid = 0 OR typrelid IN (SELECT oid FROM pg_class WHERE relkind = 'c'))
+    OR (tableoid, oid) IN (SELECT classoid, objoid FROM pg_description)
 UNION ALL
 SELECT catalog, id, 0, NULL, NULL, NULL, definition FROM (
     SELECT tableoid, oid, tgrelid, concat_ws(E'\n', pg_get_triggerdef(oid),

@@ -30,8 +30,8 @@ const DETAIL_CATALOGS: [(&str, &str, &str); 3] = [
     ("pg_type", "pg_range", "rngtypid"),
 ];
 
-/// The name, the kind, the definition and the attributes of each object.
-type Objects = Vec<(CatalogText, String, CatalogText, CatalogText)>;
+/// The name, the kind, the definition and the attributes of each object, and the origin of a predefined one.
+type Objects = Vec<(CatalogText, String, CatalogText, CatalogText, Option<CatalogText>)>;
 
 fn build_query(source_query: &str) -> String {
     let select_row =
@@ -78,9 +78,13 @@ fn format_versions(versions: &Versions) -> [Option<String>; 2] {
 
 fn list_differences(database: Option<String>, sides: [Objects; 2]) -> Vec<ObjectDifference> {
     let mut definitions = BTreeMap::<_, Versions>::new();
+    let origins = sides.each_ref().map(|objects| BTreeSet::from_iter(objects.iter().filter_map(|row| row.4.clone())));
     for (index, objects) in sides.into_iter().enumerate() {
-        for (name, kind, definition, attributes) in objects {
-            definitions.entry((name, kind)).or_default()[index] = Some((definition, attributes));
+        for (name, kind, definition, attributes, origin) in objects {
+            // A database or an extension that was created, dropped, updated or moved stands for its predefined objects.
+            if origin.is_none_or(|origin| origins[1 - index].contains(&origin)) {
+                definitions.entry((name, kind)).or_default()[index] = Some((definition, attributes));
+            }
         }
     }
     definitions.retain(|_, [before, after]| before != after);

@@ -282,8 +282,11 @@ impl Plan {
     }
 
     /// Returns the IDs of the functions that the tables' defaults, constraints and indexes call, and of their attributes.
-    fn list_needed_functions(&self, entries: &[Entry]) -> HashSet<i32> {
+    /// A copy's policies and triggers call the live functions, except those that take the row type, which the live ones cannot.
+    fn list_needed_functions(&self, entries: &[Entry], is_copy: bool) -> HashSet<i32> {
         let (mut called_ids, mut ids) = (HashSet::new(), HashSet::new());
+        let row_functions = entries.iter().filter(|entry| is_copy && entry.object.tag.contains(&self.schema_prefix));
+        let row_function_ids = HashSet::<_>::from_iter(row_functions.map(|entry| entry.id));
         for entry in entries.iter().rev() {
             let is_needed = entry.has_kind(&["FUNCTION"]) && called_ids.contains(&entry.id);
             ids.extend(is_needed.then_some(entry.id));
@@ -291,6 +294,8 @@ impl Plan {
                 entry.is_pre_data || entry.has_kind(&["INDEX", "CONSTRAINT", "CHECK CONSTRAINT"]);
             if is_needed || self.is_staged(entry) && precedes_publication {
                 called_ids.extend(entry.dependencies.iter().copied());
+            } else if self.is_staged(entry) && entry.has_kind(&["POLICY", "TRIGGER"]) {
+                called_ids.extend(entry.dependencies.iter().filter(|id| row_function_ids.contains(id)));
             }
         }
         let attributes = entries.iter().filter(|entry| entry.is_attribute() && entry.depends_on_any(&ids));
@@ -332,7 +337,7 @@ impl Plan {
         let foreign_keys = HashSet::<_>::from_iter(
             entries.iter().filter(|entry| entry.has_kind(&["FK CONSTRAINT"])).map(|entry| entry.id),
         );
-        let (needed_functions, mut indexes) = (self.list_needed_functions(&entries), Vec::new());
+        let (needed_functions, mut indexes) = (self.list_needed_functions(&entries, is_copy), Vec::new());
         for entry in entries {
             if unchanged.contains(&(&entry.object, &entry.definition))
                 || entry.has_kind(&["SCHEMA"])
