@@ -9,7 +9,7 @@
 **Fix.** The copy notes the source's WAL position after its last read, which is still in the backup mode. Before it counts as complete, it checks the log up to there.
 Of a hash index, only the block that three kinds of record merely lock is exempt.
 
-**Limit.** Without checksums or `wal_log_hints`, the record that marks a heap page all-visible has no image, so it stays exempt.
+**Limit.** Without checksums or `wal_log_hints`, the record that marks a heap page all-visible has no image, so it stays exempt. [Another fix](bug-import-skips-all-visible-change.md) covers it.
 
 **Cost.** The WAL of the copy's duration is read once more, and the failure comes at the copy's end.
 

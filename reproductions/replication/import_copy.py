@@ -267,30 +267,44 @@ def check_documented_logical_import_keeps_rows_roles_and_sequences(context):
     assert_equal("slots on the source", run_query(source.uri, "SELECT slot_name FROM pg_replication_slots"), [])
 
 
-def import_page_with_wrong_lsn(context, index_method=None, should_restart_agent=False, **settings):
-    """During the copy, a page changes in the source's buffers, and its WAL grows by 16 MB before the page is read.
+WRITE_16_MB_OF_WAL = "SELECT pg_logical_emit_message(false, 'load', repeat('x', 16 << 20), true)"
 
-    Trigger: that page has an LSN 8 MB beyond the WAL, as after pg_resetwal. Control: it is intact. A failed import is correct.
+
+def pause_import_of_wrong_lsns(context, statements, path_expression, **settings):
+    """Run statements in a new database of a source without checksums, and return the import, its URI and the file's path.
+
+    The trigger gives the file's pages an LSN 8 MB beyond the WAL, as after pg_resetwal.
     """
     settings |= {"autovacuum": "off", "bgwriter_lru_maxpages": 0, "wal_keep_size": "1GB"}
     source = start_source(context, "--no-data-checksums", **settings)
-    statements = ("CREATE DATABASE sales", "SELECT pg_current_wal_lsn() - '0/0'")
-    [(wal_lsn,)], sales_uri = run_query(source.uri, *statements), make_conninfo(source.uri, dbname="sales")
-    run_query(sales_uri, "CREATE TABLE orders AS SELECT generate_series(1, 100) id", "VACUUM FREEZE orders")
-    if index_method:
-        run_query(sales_uri, f"CREATE INDEX ids ON orders USING {index_method} (id)")
-    [(relative_path,)] = run_query(sales_uri, f"SELECT pg_relation_filepath('{'ids' if index_method else 'orders'}')")
+    [(wal_lsn,)] = run_query(source.uri, "CREATE DATABASE sales", "SELECT pg_current_wal_lsn() - '0/0'")
+    sales_uri = make_conninfo(source.uri, dbname="sales")
+    [(relative_path,)] = run_query(sales_uri, *statements, f"SELECT {path_expression}")
     source.stop_server()
     path = source.data_directory / relative_path
     with path.open("r+b") as file:
         for offset in range(0, path.stat().st_size, 8192) if context.should_inject_fault else ():
             file.seek(offset)
             file.write(struct.pack("<II", *divmod(int(wal_lsn) + (8 << 20), 1 << 32)))
-    paused_import = PausedImport(context, source.start_server())
+    return PausedImport(context, source.start_server()), sales_uri, relative_path
+
+
+def import_page_with_wrong_lsn(context, index_method=None, should_restart_agent=False, **settings):
+    """During the copy, a page changes in the source's buffers, and its WAL grows by 16 MB before the page is read.
+
+    Trigger: that page has a wrong LSN. Control: it is intact. A failed import is correct.
+    """
+    statements = ["CREATE TABLE orders AS SELECT generate_series(1, 100) id", "VACUUM FREEZE orders"]
+    if index_method:
+        statements.append(f"CREATE INDEX ids ON orders USING {index_method} (id)")
+    path_expression = f"pg_relation_filepath('{'ids' if index_method else 'orders'}')"
+    paused_import, sales_uri, relative_path = pause_import_of_wrong_lsns(
+        context, statements, path_expression, **settings
+    )
     if should_restart_agent:
         paused_import.restart_agent()
     change = "UPDATE orders SET id = 0 WHERE id = 1" if index_method else "DELETE FROM orders WHERE id = 1"
-    run_query(sales_uri, change, "SELECT pg_logical_emit_message(false, 'load', repeat('x', 16 << 20), true)")
+    run_query(sales_uri, change, WRITE_16_MB_OF_WAL)
     description = paused_import.finish_copy()
     if context.should_inject_fault and description["state"] == "failed":
         assert_true(relative_path in description["message"], f"the error lacks {relative_path=}: {description}")
@@ -320,6 +334,37 @@ def check_import_keeps_change_of_page_with_wrong_lsn_without_full_page_writes(co
 @define_case(timeout_seconds=200)
 def check_import_keeps_change_of_hash_index_page_with_wrong_lsn(context):
     import_page_with_wrong_lsn(context, index_method="hash")
+
+
+def assert_index_only_scan_omits_deleted_row(context, fork_suffix, statements):
+    """The three statements run before the import, during its copy, and after the cutover."""
+    before_import, during_copy, after_cutover = statements
+    create_table = ("CREATE TABLE orders (id int PRIMARY KEY)", "INSERT INTO orders SELECT generate_series(1, 100)")
+    paused_import, sales_uri, _ = pause_import_of_wrong_lsns(
+        context, (*create_table, before_import), f"pg_relation_filepath('orders') || '{fork_suffix}'"
+    )
+    run_query(sales_uri, during_copy, WRITE_16_MB_OF_WAL)
+    description = paused_import.finish_copy()
+    assert_equal(f"state of {description}", description["state"], "following")
+    paused_import.cluster.require_command("database", "cutover", "shop")
+    uri = make_conninfo(paused_import.cluster.get_uri("shop"), dbname="sales")
+    plan_settings = "SET enable_seqscan = off; SET enable_bitmapscan = off"
+    rows = try_query(uri, after_cutover, plan_settings, "SELECT id FROM orders WHERE id = 1")
+    assert_equal("deleted rows in an index-only scan", rows, [])
+
+
+@define_case(timeout_seconds=200)
+def check_import_marks_page_with_wrong_lsn_all_visible(context):
+    """During the copy, VACUUM marks a heap page all-visible. Trigger: that page has a wrong LSN. Control: it is intact."""
+    statements = ("SELECT 1", "VACUUM orders", "DELETE FROM orders WHERE id = 1")
+    assert_index_only_scan_omits_deleted_row(context, "", statements)
+
+
+@define_case(timeout_seconds=200)
+def check_import_clears_bit_of_visibility_map_with_wrong_lsn(context):
+    """During the copy, a row of an all-visible page is deleted. Trigger: the map has a wrong LSN. Control: it is intact."""
+    statements = ("VACUUM FREEZE orders", "DELETE FROM orders WHERE id = 1", "SELECT 1")
+    assert_index_only_scan_omits_deleted_row(context, "_vm", statements)
 
 
 @define_case(timeout_seconds=200)

@@ -118,6 +118,7 @@ impl FileReader {
             && file.fork != Fork::FreeSpaceMap
         {
             self.check_page_lsn(page_lsn, &format!("block {block} of {path}")).await?;
+            return Ok(contents.map(|contents| limit_page_lsns(contents, start_lsn)));
         }
         Ok(contents)
     }
@@ -137,6 +138,18 @@ impl FileReader {
             ))),
         }
     }
+}
+
+/// The changes of all-visible flags and bits can lack an image, so redo must not skip them for a wrong LSN. They can be
+/// repeated, and `verify_page_images` requires an image before any other change. An index keeps its LSNs, which GiST compares.
+fn limit_page_lsns(contents: Bytes, start_lsn: Lsn) -> Bytes {
+    let mut contents = Vec::from(contents);
+    for page in contents.as_chunks_mut::<PAGE_SIZE>().0 {
+        if page.get_lsn() > start_lsn && page.get_special() == PAGE_SIZE {
+            page.set_lsn(start_lsn);
+        }
+    }
+    contents.into()
 }
 
 fn iterate_used_pages(contents: &[u8], first_block: u32) -> impl Iterator<Item = (&Page, u32)> {
