@@ -17,7 +17,7 @@ that an earlier release left on one timeline.
 |Refuse a stream that etcd has not recorded (the first version)|An outage of etcd would stop base backups, and the commits behind a synchronous standby. The cached record decides instead, and the write follows|
 |Record every timeline that `writes` has served|It adds an etcd write to each swap, and refusals where no consumer has the first history|
 
-**Limits.** Only what this release has sent is recorded. A file-system copy between `pg_backup_start` and `pg_backup_stop`, or a base backup of a branch without an endpoint,
+**Limits.** Only what this release had sent was recorded, until [a later fix](bug-upgrade-leaves-timelines-unclaimed.md). A file-system copy between `pg_backup_start` and `pg_backup_stop`, or a base backup of a branch without an endpoint,
 is recorded only when it first streams through one.
 
 **Cost.** One etcd read for a branch's first start and for each standby. A timeline's first stream or base backup waits up to 2 s for etcd. After a collision, physical

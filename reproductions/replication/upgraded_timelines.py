@@ -1,23 +1,35 @@
-"""Physical consumers of branches that release 0.2.0 left on one timeline."""
+"""Physical consumers of branches that release 0.2.0 left on one timeline. BRANCHLINE_PREVIOUS_PROGRAM names that release."""
 
 import os
 from unittest import mock
 
-from reproductions.harness import define_case, require_condition, run_query
+from reproductions.harness import assert_true, define_case, require_condition, run_query, wait_until
+from reproductions.replication.timelines import SWITCH_SEGMENT, count_streams
 from reproductions.support.databases import FAST_STORAGE_FLAGS, wait_for_query
 from reproductions.support.replication import assert_replica_follows, start_replica
-from reproductions.support.stock import run_program
+from reproductions.support.stock import StockServer, run_program
+
+
+def use_previous_program():
+    program = os.environ.get("BRANCHLINE_PREVIOUS_PROGRAM")
+    require_condition(program, "BRANCHLINE_PREVIOUS_PROGRAM must name the program of release 0.2.0")
+    return mock.patch.dict(os.environ, BRANCHLINE_BINARY=program)
+
+
+def upgrade_nodes(cluster):
+    for role in ("log-server", "page-server", "compute-agent", "controller"):
+        for name in cluster.list_nodes(role):
+            cluster.require_command("cluster", "stop-node", name)
+            cluster.start_node(name)
 
 
 @define_case(timeout_seconds=150)
 def check_stock_replica_of_writes_survives_backup_of_other_branch_after_upgrade(context):
-    """`writes` never moves. Its stock replica has a slot, and is down during the upgrade from BRANCHLINE_PREVIOUS_PROGRAM.
+    """`writes` never moves. Its stock replica has a slot, and is down during the upgrade.
 
     Trigger: a base backup of another branch with an endpoint precedes the replica's reconnection. Control: there is none.
     """
-    program = os.environ.get("BRANCHLINE_PREVIOUS_PROGRAM")
-    require_condition(program, "BRANCHLINE_PREVIOUS_PROGRAM must name the program of release 0.2.0")
-    with mock.patch.dict(os.environ, BRANCHLINE_BINARY=program):
+    with use_previous_program():
         cluster = context.start_cluster(*FAST_STORAGE_FLAGS)
         cluster.create_database("shop")
         uri = cluster.get_uri("shop", "writes")
@@ -27,10 +39,7 @@ def check_stock_replica_of_writes_survives_backup_of_other_branch_after_upgrade(
         cluster.require_command("endpoint", "create", "shop", "reports", "--branch", "audit")
         run_query(cluster.get_uri("shop/audit"), "CREATE TABLE findings (id int)")
     replica.stop_server()
-    for role in ("log-server", "page-server", "compute-agent", "controller"):
-        for name in cluster.list_nodes(role):
-            cluster.require_command("cluster", "stop-node", name)
-            cluster.start_node(name)
+    upgrade_nodes(cluster)
     reports_uri = cluster.get_uri("shop", "reports")
     wait_for_query(uri, "SELECT 1")
     wait_for_query(reports_uri, "SELECT 1")
@@ -39,3 +48,40 @@ def check_stock_replica_of_writes_survives_backup_of_other_branch_after_upgrade(
         require_condition(result.returncode == 0, f"the base backup failed: {result}")
     run_query(uri, "INSERT INTO orders VALUES (1)")
     assert_replica_follows(replica.start_server(), uri)
+
+
+@define_case(timeout_seconds=150)
+def check_stock_replica_from_before_upgrade_gets_no_wal_of_other_branch(context):
+    """`writes` moves to a branch that forked before its stock replica's position. A new replica must follow after one swap.
+
+    Trigger: the replica is down from before the upgrade until after the move. Control: it streams in between.
+    """
+    with use_previous_program():
+        cluster = context.start_cluster(*FAST_STORAGE_FLAGS)
+        cluster.create_database("shop")
+        uri = cluster.get_uri("shop", "writes")
+        run_query(uri, "CREATE TABLE orders (id int)")
+        replica = StockServer(context).copy_base_backup(uri)
+        (replica.data_directory / "standby.signal").touch()
+        replica.start_server(primary_conninfo=uri, wal_retrieve_retry_interval="300ms", archive_mode="off")
+        cluster.require_command("branch", "create", "shop/audit")
+        run_query(uri, "INSERT INTO orders VALUES (1)")
+        assert_replica_follows(replica, uri)
+        # With more WAL, the branch could serve the replica's position.
+        run_query(cluster.get_uri("shop/audit"), *[SWITCH_SEGMENT] * 4)
+    replica.stop_server()
+    upgrade_nodes(cluster)
+    wait_for_query(uri, "SELECT 1")
+    if not context.should_inject_fault:
+        run_query(uri, "INSERT INTO orders VALUES (2)")
+        assert_replica_follows(replica.start_server(), uri)
+        replica.stop_server()
+    cluster.require_command("endpoint", "set", "shop", "writes", "--branch", "audit")
+    stream_count = count_streams(replica)
+    replica.try_start()
+    has_streamed = wait_until(lambda: count_streams(replica) > stream_count, 5)
+    assert_true(not has_streamed, f"the replica has received the other branch's WAL: {replica.read_log()}")
+    cluster.require_command("swap", "shop/audit")
+    new_replica = start_replica(context, uri)
+    run_query(uri, "INSERT INTO orders VALUES (3)")
+    assert_replica_follows(new_replica, uri)

@@ -78,9 +78,10 @@ impl WalService {
         let branch = server.get_routing()?.branch;
         let metadata = cluster.context.metadata.clone();
         let reader = Arc::new(SegmentReader::new(cluster.log.clone(), metadata.clone(), branch, origin.identity));
+        let ends = [origin.history.list_entries(), &[(origin.identity.timeline, origin.start_lsn)]].concat();
         let handler = Arc::new(Handler {
             archive_queue: ArchiveQueue::new(cluster, &reader, server, directory, has_archiver.then_some(timeline))?,
-            timeline_claims: TimelineClaims::new(cluster.records.clone(), branch),
+            timeline_claims: TimelineClaims::start(cluster.records.clone(), branch, &ends),
             timeline,
             has_archiver,
             origin,
@@ -161,10 +162,12 @@ impl Handler {
     }
 
     async fn claim_timeline(&self, arguments: &str) -> Result<()> {
-        let parse_arguments = |(timeline, end_lsn): (&str, &str)| Some((timeline.parse().ok()?, end_lsn.parse().ok()?));
-        let build_error = || Error::invalid_input(format!("arguments={arguments:?} are not a timeline and an LSN"));
-        let (timeline, end_lsn) = arguments.split_once(' ').and_then(parse_arguments).ok_or_else(build_error)?;
-        self.timeline_claims.claim_timeline(timeline, end_lsn).await
+        let mut fields = arguments.splitn(3, ' ');
+        let mut parse_fields = || Some((fields.next()?.parse().ok()?, fields.next()?.parse().ok()?, fields.next()?));
+        let (timeline, end_lsn, endpoint) = parse_fields().ok_or_else(|| {
+            Error::invalid_input(format!("arguments={arguments:?} are not a timeline, an LSN and an endpoint"))
+        })?;
+        self.timeline_claims.claim_timeline(timeline, end_lsn, endpoint).await
     }
 
     /// A replica whose fetch is interrupted takes the last skipped number that it has as its target, and leaves it only for

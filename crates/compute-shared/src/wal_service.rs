@@ -19,7 +19,8 @@ pub const WAL_SERVICE_PORT: u16 = 2;
 pub const ARCHIVE_REQUEST: &str = "archive ";
 /// Precedes the name of the file that a `TIMELINE_HISTORY` command sends, whose size can differ from the local file's.
 pub const HISTORY_REQUEST: &str = "history ";
-/// Precedes a timeline that a WAL sender is about to send, a space, and the LSN at which it ends. An error forbids that.
+/// Precedes a timeline that a WAL sender is about to send, the LSN at which it ends, and the connection's endpoint, which can
+/// be empty. Spaces separate them. An error forbids the sending.
 pub const CLAIM_REQUEST: &str = "claim ";
 /// The archiver sets this environment variable to its data directory, so that the agent can find its command's processes.
 pub const ARCHIVER_VARIABLE: &str = "BRANCHLINE_ARCHIVER";

@@ -63,6 +63,10 @@ impl TimelineHistory {
         self.0.insert(self.0.partition_point(|(other, _)| *other < timeline), (timeline, end_lsn));
     }
 
+    pub fn list_entries(&self) -> &[(u32, Lsn)] {
+        &self.0
+    }
+
     pub fn find_end(&self, timeline: u32) -> Option<Lsn> {
         self.0.iter().find(|(other, _)| *other == timeline).map(|(_, end_lsn)| *end_lsn)
     }

@@ -27,10 +27,22 @@ define_record!(SlotPinRecord, "slot-pins", BranchId, |pin| pin.branch);
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct StreamedTimelinesRecord {
     pub database: DatabaseId,
-    /// For each timeline, the last branch that wrote on it in the history that was sent.
+    /// For each timeline, the last branch that wrote on it in the first history that was sent.
     pub writers: BTreeMap<u32, BranchId>,
+    /// By the endpoint's name.
+    #[serde(default)]
+    pub endpoints: BTreeMap<String, EndpointTimelines>,
 }
 define_record!(StreamedTimelinesRecord, "streamed-timelines", DatabaseId, |record| record.database);
+
+/// The timelines that an endpoint's consumers can have, also from an earlier release.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct EndpointTimelines {
+    /// While the endpoint has this `version`, its consumers have only its branch's history.
+    pub first_version: u64,
+    /// As in `StreamedTimelinesRecord`.
+    pub writers: BTreeMap<u32, BranchId>,
+}
 
 /// It exists for a branch whose server runs with `archive_mode`, whether or not `writes` points to the branch.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -10,7 +10,7 @@ use super::command::StreamStart;
 use crate::backend::CurrentProcess;
 use crate::errors::{OBJECT_NOT_IN_PREREQUISITE_STATE, raise_error};
 use crate::postgres::{is_in_recovery, sys};
-use crate::route::has_endpoint;
+use crate::route::{get_endpoint, has_endpoint};
 use crate::server::get_server;
 
 /// Call it before `command` runs.
@@ -42,6 +42,6 @@ fn claim_timeline(timeline: Option<u32>) -> Result<()> {
     }
     // No WAL is sent for a timeline outside the history.
     let Some(end_lsn) = end_lsn else { return Ok(()) };
-    let request = format!("{CLAIM_REQUEST}{timeline} {end_lsn}");
+    let request = format!("{CLAIM_REQUEST}{timeline} {end_lsn} {}", get_endpoint());
     call_wal_service(get_server(), &request, || CurrentProcess.is_cancelled()).map(drop)
 }
