@@ -49,3 +49,6 @@ connections. A base backup of the branch has the database, so `restore` asks for
 
 **Tests.** `archive_has_database_that_survives_crash_in_its_drop`. `archive_has_database_after_restore_just_before_commit_of_its_drop` shows
 the rest, which is a [known issue](../docs/known-issues.md).
+
+A later review considered holding other commits only from that `lstat` to the drop's commit, and moving forks back to before the record. It was not built: a crash there
+still leaves the record in the log, where it can be archived or streamed already, and every commit would depend on the progress of a `DROP DATABASE`.

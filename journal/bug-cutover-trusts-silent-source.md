@@ -14,3 +14,13 @@ Only a refusal of every cutover from a stopped source would exclude it.
 **Cost.** 50 connection attempts a second to a stopped source. If its machine is switched off before the cutover, that needs `--force`.
 
 **Test.** `cutover_notices_stopped_source_that_was_unreachable`. `cutover_notices_stopped_source_that_ran_on_another_port` shows the rest, and is expected to fail.
+
+## Attempt: require the source's control file
+
+In that case, the trigger and the control send the cluster the same bytes. So no rule can refuse one and accept the other, and the evidence must come from the operator.
+
+`cutover --control-file FILE` was built for that. A cutover from a stopped source was refused unless its `global/pg_control` had the state "shut down", and named the last imported
+record as its checkpoint. The probes were deleted. The case and its control passed with that flag, and an earlier file, a truncated one and the one after a crash were refused.
+
+It was not kept. It refuses the procedure that 0.2.0 documents, a shutdown and then a plain `cutover`, while the application is down. An optional flag protects only
+an operator who already knows of the later run, and who can start the source instead.
