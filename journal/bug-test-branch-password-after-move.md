@@ -11,6 +11,6 @@ A reverted move changes nothing.
 
 **Rejected without a trial.** Refusing the move: an operator inspects a restored branch through its URI before each move.
 
-**Cost.** A program that uses the branch's URI needs a new one after the move. Open connections stay, also across swaps, and so does what a superuser wrote before the move.
+**Cost.** A program that uses the branch's URI needs a new one after the move. What a superuser wrote before the move stays. Open connections needed [another fix](bug-test-branch-session-after-move.md).
 
 **Test.** `password_of_test_branch_ends_when_writes_moves_to_it`.

@@ -134,7 +134,8 @@ def check_password_of_test_branch_ends_when_writes_moves_to_it(context):
         for label, current_uri in uris.items():
             assert_equal(f"current {label} URI after {step}", try_query(current_uri, "SELECT 1"), [(1,)])
         assert_equal(f"routes of the first URI after {step}", list_opened_targets(get_password(uri), uris), expected)
-        assert_equal(f"open connection after {step}", try_statement(connection, "SELECT 1"), [(1,)])
+        is_open = try_statement(connection, "SELECT 1") == [(1,)]
+        assert_equal(f"whether the first connection is open after {step}", is_open, bool(expected))
 
     cluster.require_command("endpoint", "set", "shop", endpoint, "--branch", "test")
     assert_routes("the move")
@@ -146,6 +147,40 @@ def check_password_of_test_branch_ends_when_writes_moves_to_it(context):
     kill_processes(cluster.list_server_processes(compute))
     cluster.wait_for_compute("shop/test", compute["pid"])
     assert_routes("a crash")
+
+
+@define_case(timeout_seconds=120)
+def check_sessions_of_test_branch_password_end_when_writes_moves_to_it(context):
+    """The sessions are idle, in a transaction or in a statement. Trigger: `writes` moves. Control: `reads` moves."""
+    cluster = context.start_cluster(*CLUSTER_FLAGS, "--tls")
+    cluster.create_database("shop")
+    cluster.require_command("branch", "create", "shop/test")
+    uri = cluster.get_uri("shop/test")
+    production_connection = context.open_connection(cluster.get_uri_with_database_password("shop/test"))
+    start_local_gateway(context, cluster)
+    local_uri = make_conninfo(uri, host="127.0.0.1", port=FIRST_PROXY_PORT, sslmode="disable")
+    require_condition(wait_until(lambda: try_query(local_uri, "SELECT 1") == [(1,)], 15), "no local gateway")
+    transactions = []
+    for route_uri in (uri, local_uri, cluster.get_compute("shop/test")["direct_uri"]):
+        idle, transaction, running = (
+            context.open_connection(make_conninfo(route_uri, application_name="tester")) for _ in range(3)
+        )
+        idle.execute("LISTEN orders")
+        transaction.execute("BEGIN")
+        transactions.append(transaction)
+        running.pgconn.send_query(b"SELECT pg_sleep(600)")
+
+    def count_sessions():
+        query = "SELECT count(*) FROM pg_stat_activity WHERE application_name = 'tester'"
+        return try_statement(production_connection, query)
+
+    require_equal("session count before the move", count_sessions(), [(9,)])
+    endpoint, expected_count = ("writes", 0) if context.should_inject_fault else ("reads", 9)
+    cluster.require_command("endpoint", "set", "shop", endpoint, "--branch", "test")
+    results = [try_statement(connection, "SELECT 1") for connection in transactions]
+    assert_equal(f"number of answers in {results}", results.count([(1,)]), expected_count // 3)
+    wait_until(lambda: count_sessions() == [(0,)], 30 if context.should_inject_fault else 3)
+    assert_equal("session count after the move", count_sessions(), [(expected_count,)])
 
 
 @define_case(timeout_seconds=90)

@@ -131,7 +131,8 @@ def check_isolated_follower_does_not_revert_writes_move(context):
     run_query(cluster.create_database("shop"), CREATE_SERIAL_ORDERS)
     restart_in_group(cluster, "controller-1")
     cluster.require_command("branch", "create", "shop/other")
-    uri, locker = cluster.get_uri("shop", "writes"), context.open_connection(cluster.get_uri("shop/other"))
+    uri = cluster.get_uri("shop", "writes")
+    locker = context.open_connection(cluster.get_uri_with_database_password("shop/other"))
     run_query(uri, INSERT_SERIAL_ORDERS)
     port = cluster.nodes[cluster.get_compute("shop/main")["node"]]["control_port"]
     with drop_packets(*([f"meta skgid {ISOLATED_GROUP_ID} tcp dport {port}"] if context.should_inject_fault else [])):
@@ -203,7 +204,7 @@ def create_branches(context):
     database = Database(context, CREATE_CLIENT_ORDERS, cluster_flags=FAST_STORAGE_FLAGS)
     database.cluster.require_command("branch", "create", "shop/restored")
     run_query(database.writes_uri, "INSERT INTO orders (client) SELECT 'application' FROM generate_series(1, 100)")
-    return database, context.open_connection(database.cluster.get_uri("shop/restored"))
+    return database, context.open_connection(database.cluster.get_uri_with_database_password("shop/restored"))
 
 
 @define_case(timeout_seconds=180)
@@ -371,7 +372,7 @@ def check_forced_writes_move_carries_over_state_beside_open_rename_of_database(c
     run_query(make_conninfo(uri, dbname="sales"), CREATE_SERIAL_ORDERS)
     cluster.require_command("branch", "create", "shop/other")
     run_query(uri, INSERT_SERIAL_ORDERS)
-    renamer = context.open_connection(cluster.get_uri("shop/other"))
+    renamer = context.open_connection(cluster.get_uri_with_database_password("shop/other"))
     run_statement(renamer, "BEGIN; ALTER DATABASE sales RENAME TO renamed")
     if not context.should_inject_fault:
         run_statement(renamer, "PREPARE TRANSACTION 'renaming'")
@@ -548,7 +549,7 @@ def check_writes_move_waits_for_drop_of_database_in_extended_protocol(context):
     run_query(uri, "CREATE DATABASE sales", CREATE_SERIAL_ORDERS)
     cluster.require_command("branch", "create", "shop/other")
     run_query(uri, INSERT_SERIAL_ORDERS)
-    target_uri = cluster.get_uri("shop/other")
+    target_uri = cluster.get_uri_with_database_password("shop/other")
     context.open_connection(make_conninfo(target_uri, dbname="sales")).execute("SELECT 1")
     connection = context.open_connection(target_uri).pgconn
     if context.should_inject_fault:

@@ -613,7 +613,8 @@ def check_subscriptions_are_named_despite_catalog_lock(context):
         )
     shop.cluster.require_command("branch", "create", "shop/before")
     if context.should_inject_fault:
-        context.open_connection(shop.get_branch_uri("before", "archive")).execute("BEGIN; LOCK pg_subscription_rel")
+        target_uri = shop.get_branch_uri_with_database_password("before", "archive")
+        context.open_connection(target_uri).execute("BEGIN; LOCK pg_subscription_rel")
     assert_move_disables_subscriptions(shop, "archive.first", "archive.second")
 
 

@@ -31,6 +31,9 @@ class Shop:
     def get_branch_uri(self, branch, database="sales"):
         return make_conninfo(self.cluster.get_uri(f"shop/{branch}"), dbname=database)
 
+    def get_branch_uri_with_database_password(self, branch, database="sales"):
+        return make_conninfo(self.cluster.get_uri_with_database_password(f"shop/{branch}"), dbname=database)
+
     def run_writes(self, *statements):
         return run_query(self.writes_uri, *statements)
 

@@ -10,10 +10,12 @@ use branchline_types::{BranchId, Error, Result, Secret};
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::blocking::run_blocking;
+use crate::poll_timer::wait_for_next_poll;
 use crate::records::Records;
 use crate::server::Server;
 
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);
+const MOVE_POLL_INTERVAL: Duration = Duration::from_secs(1);
 
 fn build_branch_login(database: &DatabaseRecord, branch: &BranchRecord) -> BranchLogin {
     BranchLogin { role: database.superuser.clone(), password: branch.derive_branch_password(database), check: None }
@@ -41,6 +43,22 @@ pub fn follow_branch_password(
 pub async fn run_first_check(records: &Records, branch: BranchId, server: &Server) {
     while let Err(error) = check_branch_password(records, branch, server).await {
         tracing::debug!(%error, "the check of the branch's password failed, and will be repeated");
+        tokio::time::sleep(RETRY_INTERVAL).await;
+    }
+}
+
+/// Ends the sessions of the branch's password once `writes` has reached the branch. The shim refuses their next statement
+/// itself, but not a running one, a listener or a replication stream.
+pub async fn end_sessions_after_move(server: &Server) {
+    while !server.shared.get_routing().is_ok_and(|routing| routing.has_had_writes()) {
+        wait_for_next_poll(MOVE_POLL_INTERVAL, server.postmaster.get_pid()).await;
+    }
+    // The server wrote these IDs, and PostgreSQL signals only its own processes.
+    while let pids = server.shared.list_branch_password_pids()
+        && !pids.is_empty()
+        && let Err(error) = server.admin.terminate_backends(&pids).await
+    {
+        tracing::warn!(%error, ?pids, "the sessions of the branch's password were not ended; repeating");
         tokio::time::sleep(RETRY_INTERVAL).await;
     }
 }

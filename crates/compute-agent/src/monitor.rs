@@ -45,6 +45,7 @@ pub async fn monitor_primary(
             follow_settings(&records.databases, branch, server),
             crate::dependencies::publish_requirements(records, branch, server),
             crate::branch_password::run_first_check(records, branch, server),
+            crate::branch_password::end_sessions_after_move(server),
             owner_role::follow_token(records, branch, server),
             crate::storage_limit::follow_storage_limit(records, branch, server),
             backpressure::regulate_writer(cluster, metrics, branch, &primary.writer, status),

@@ -3,14 +3,19 @@
 //! A branch's catalog has its parent's verifier, and a role has only one. So the second is kept in memory. It has the stored
 //! verifier's salt, because a SCRAM exchange sends the salt before it learns which password the client has.
 
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::SeqCst;
+
 use base64::Engine;
 use base64::prelude::BASE64_STANDARD;
 use branchline_types::{Result, Secret};
 use hmac::{Hmac, KeyInit, Mac};
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
+use zerocopy::FromBytes;
 
 use crate::SharedServer;
+use crate::process_classes::MAX_PID_COUNT;
 
 const MECHANISM: &str = "SCRAM-SHA-256";
 /// A superuser chooses the stored verifier's count, and must not occupy the agent with it.
@@ -34,7 +39,42 @@ pub struct VerifierCheck {
     pub branch_verifier: Option<Secret>,
 }
 
+/// The backends that have logged in with the branch's password.
+#[derive(FromBytes)]
+#[repr(C, align(64))]
+pub(crate) struct BranchPasswordBackends {
+    /// While it is zero, no page of `bits` is allocated.
+    login_count: AtomicU64,
+    /// One bit for each PID.
+    bits: [AtomicU64; MAX_PID_COUNT / 64],
+}
+
 impl SharedServer {
+    /// Marks or unmarks the calling process. A backend calls it before it checks `has_had_writes`, so it either sees a move of
+    /// `writes`, or the agent sees its mark.
+    pub fn set_uses_branch_password(&self, is_used: bool) {
+        let BranchPasswordBackends { login_count, bits } = &self.get_header().branch_password_backends;
+        let pid = std::process::id() as usize % MAX_PID_COUNT;
+        if is_used {
+            login_count.fetch_add(1, SeqCst);
+            bits[pid / 64].fetch_or(1 << (pid % 64), SeqCst);
+        } else {
+            bits[pid / 64].fetch_and(!(1 << (pid % 64)), SeqCst);
+        }
+    }
+
+    pub fn list_branch_password_pids(&self) -> Vec<i32> {
+        let BranchPasswordBackends { login_count, bits } = &self.get_header().branch_password_backends;
+        if login_count.load(SeqCst) == 0 {
+            return Vec::new();
+        }
+        let words = (0..).zip(bits.iter().map(|word| word.load(SeqCst))).filter(|(_, word)| *word != 0);
+        let list_pids = |(index, word): (i32, u64)| {
+            (0..64).filter(move |bit| word >> bit & 1 == 1).map(move |bit| index * 64 + bit)
+        };
+        words.flat_map(list_pids).collect()
+    }
+
     /// A `login` without a check keeps the check of the same password.
     pub fn set_branch_login(&self, login: BranchLogin) -> Result<()> {
         let is_known =

@@ -8,7 +8,7 @@ use zerocopy::FromBytes;
 use crate::SharedServer;
 
 /// Linux's `PID_MAX_LIMIT`.
-const MAX_PID_COUNT: usize = 1 << 22;
+pub(crate) const MAX_PID_COUNT: usize = 1 << 22;
 const CLASSES_PER_WORD: usize = 32;
 const CLASS_MASK: u64 = 0b11;
 

@@ -15,6 +15,7 @@ use branchline_wire::Credential;
 use rustix::event::{EventfdFlags, eventfd};
 use zerocopy::FromBytes;
 
+use crate::branch_password::BranchPasswordBackends;
 use crate::commit_times::CommitTimes;
 use crate::job_gate::JobGate;
 use crate::jobs::JobState;
@@ -72,6 +73,7 @@ pub(crate) struct Header {
     pub jobs: JobState,
     pub socket_permits: SocketPermits,
     pub process_classes: ProcessClasses,
+    pub branch_password_backends: BranchPasswordBackends,
     pub terminations: Terminations,
     pub job_gate: JobGate,
     pub pages: PageState,

@@ -5,16 +5,19 @@
 use std::cell::RefCell;
 use std::ffi::{c_char, c_int};
 use std::ptr::{with_exposed_provenance, with_exposed_provenance_mut};
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use branchline_compute_shared::{BranchLogin, derive_verifier, verify_scram_proof};
 use branchline_types::Result;
 
+use crate::errors::{INVALID_AUTHORIZATION, raise_error};
 use crate::interception::{Call, Interception, define_interceptions, intercept_method};
 use crate::login_origin::is_direct_client;
 use crate::postgres::sys::{self, Port};
 use crate::postgres::{allocate_text, borrow_text, is_in_recovery, read_global};
-use crate::server::find_server;
+use crate::server::{find_server, get_server};
 
 const CHECK_TIMEOUT: Duration = Duration::from_secs(5);
 const CHECK_POLL_INTERVAL: Duration = Duration::from_millis(2);
@@ -35,6 +38,8 @@ struct Exchange {
 }
 
 thread_local!(static EXCHANGE: RefCell<Exchange> = RefCell::default());
+
+static USES_BRANCH_PASSWORD: AtomicBool = AtomicBool::new(false);
 
 pub fn install_hooks() -> Result<()> {
     for (interception, offset) in METHODS.iter().zip(METHOD_OFFSETS) {
@@ -64,6 +69,7 @@ fn continue_exchange(call: Call) -> usize {
     } else if result == sys::PG_SASL_EXCHANGE_FAILURE
         && let Some(server_final) = verify_branch_proof(&EXCHANGE.take(), input)
     {
+        register_session();
         // SAFETY: they point to the caller's variables.
         unsafe {
             output.write(allocate_text(&server_final));
@@ -72,6 +78,30 @@ fn continue_exchange(call: Call) -> usize {
         return sys::PG_SASL_EXCHANGE_SUCCESS as usize;
     }
     result as usize
+}
+
+fn register_session() {
+    extern "C" fn handle_exit(_: c_int, _: sys::Datum) {
+        get_server().set_uses_branch_password(false);
+    }
+
+    // SAFETY: the callback ignores its arguments.
+    unsafe { sys::on_proc_exit(Some(handle_exit), 0) };
+    get_server().set_uses_branch_password(true);
+    USES_BRANCH_PASSWORD.store(true, Relaxed);
+    check_session_password();
+}
+
+/// Ends a session of the branch's password once the branch has served production.
+pub fn check_session_password() {
+    if USES_BRANCH_PASSWORD.load(Relaxed)
+        && !read_global!(proc_exit_inprogress)
+        && get_server().get_routing().is_ok_and(|routing| routing.has_had_writes())
+    {
+        let message = "the connection has a test branch's password, and the endpoint \"writes\" has moved to that \
+                       branch; run `branchline uri` again";
+        raise_error(sys::FATAL, INVALID_AUTHORIZATION, message.to_owned());
+    }
 }
 
 fn verify_branch_proof(exchange: &Exchange, client_final: &[u8]) -> Option<String> {
@@ -88,8 +118,6 @@ fn find_branch_verifier(stored_verifier: &str) -> Option<String> {
         let BranchLogin { password, check, .. } =
             routing.branch_login.as_ref().filter(|login| login.role.as_bytes() == role)?;
         match check {
-            // A gateway refuses new logins itself, and its open connections still need backends.
-            _ if routing.has_had_writes() && is_direct_client() => return None,
             Some(check)
                 if check.stored_verifier.as_ref().is_some_and(|text| text.expose_value() == stored_verifier) =>
             {

@@ -14,6 +14,7 @@ use crate::{outcome, release};
 
 /// `has_old_snapshot` tells whether the statement needs no new snapshot, and so may run on a replaced server.
 pub fn admit_statement(has_old_snapshot: impl Fn() -> bool) {
+    crate::branch_password::check_session_password();
     crate::job_gate::begin_job();
     crate::outbound::shut_down_revoked_sockets();
     take_io_error();
