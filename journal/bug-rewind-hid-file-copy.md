@@ -8,6 +8,6 @@
 
 **Fix.** It counts at least with the growth of its logical size up to the fork. Page servers report both sizes, and each controller caches them.
 
-**Cost.** Two requests to a page server for each rewind. While those fail, only the WAL counts. The growth is net, so dropping inherited data offsets a copy of that size until `undelete` ends.
+**Cost.** Two requests to a page server for each rewind. While those fail, only the WAL counts. The growth was net, which needed [another fix](bug-dropped-data-offset-file-copy.md).
 
 **Test.** `rewind_does_not_hide_file_copies_from_storage_limit`.

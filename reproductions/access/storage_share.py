@@ -43,20 +43,21 @@ def check_rewinds_do_not_hide_live_data_from_storage_limit(context):
     return description
 
 
-@define_case(timeout_seconds=180)
-def check_rewind_does_not_hide_file_copies_from_storage_limit(context):
-    """The token makes file copies of an inherited database with 8 MB of random rows, and has a limit of 20 MB.
-
-    Trigger: a rewind to after the copies discards 50 MB of zeros. Control: no rewind.
-    """
+def assert_file_copies_count(context, drops_inherited_data):
     cluster = context.start_cluster(*FAST_STORAGE_FLAGS, settings=FAST_ARCHIVING)
     main_uri = cluster.create_database("shop")
     run_query(create_pg_database(main_uri, "seed"), "CREATE TABLE files (data bytea)", *[INSERT_RANDOM_ROWS] * 2)
+    # The copies are smaller than these databases together.
+    dropped_names = [f"inherited_{index}" for index in range(5)] if drops_inherited_data else []
+    for name in dropped_names:
+        run_query(main_uri, f"CREATE DATABASE {name} TEMPLATE seed STRATEGY file_copy")
     token_flags = create_token(cluster, "ci", "branches", "--max-storage", "20MB")
     create_token_branch(cluster, token_flags, "shop/test")
     connection = context.open_connection(cluster.get_uri("shop/test"))
     # Otherwise the limit can take effect before the last write.
     with pause_processes(cluster.list_processes(*cluster.list_nodes("controller"))):
+        for name in dropped_names:
+            run_statement(connection, f"DROP DATABASE {name}")
         for index in range(4):
             run_statement(connection, f"CREATE DATABASE copy_{index} TEMPLATE seed STRATEGY file_copy")
         target_time = get_target_time()
@@ -74,3 +75,18 @@ def check_rewind_does_not_hide_file_copies_from_storage_limit(context):
         cluster.require_command("gc", "shop")
     result = create_other_branch()
     assert_true("bytes of storage" in str(result), f"branch create gave {result}, although the copies are live")
+
+
+@define_case(timeout_seconds=180)
+def check_rewind_does_not_hide_file_copies_from_storage_limit(context):
+    """The token makes file copies of an inherited database with 8 MB of random rows, and has a limit of 20 MB.
+
+    Trigger: a rewind to after the copies discards 50 MB of zeros. Control: no rewind.
+    """
+    assert_file_copies_count(context, drops_inherited_data=False)
+
+
+@define_case(timeout_seconds=180)
+def check_dropped_inherited_data_does_not_offset_file_copies_after_rewind(context):
+    """The same, but the branch drops inherited databases before it makes the copies."""
+    assert_file_copies_count(context, drops_inherited_data=True)

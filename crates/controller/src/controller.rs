@@ -52,7 +52,7 @@ pub struct Controller {
     pub recent_faults: RecentFaults,
     pub audit_uploads: AuditUploads,
     pub observations: Observations,
-    /// The logical sizes at the forks of rewound branches, for the storage limits of tokens.
+    /// The logical bytes that rewound branches have added up to their forks, for the storage limits of tokens.
     pub fork_sizes: parking_lot::Mutex<HashMap<(BranchId, Lsn), u64>>,
     pub timeline_swaps: tokio::sync::broadcast::Sender<TimelineSwap>,
     pub test_assignment_pacer: tokio::sync::Mutex<Interval>,

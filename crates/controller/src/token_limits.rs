@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use branchline_metadata::records::{ArchiveRecord, BranchRecord, DatabaseRecord, TokenGrantRecord};
 use branchline_metadata::{Revision, Transaction, Versioned};
-use branchline_rpc::calls::page_server::GetLogicalSizeAt;
+use branchline_rpc::calls::page_server::GetAddedBytes;
 use branchline_types::{BranchId, Error, Lsn, Result};
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
@@ -55,14 +55,16 @@ pub fn list_needed_branches<'a>(branches: impl Iterator<Item = &'a BranchRecord>
     branches.flat_map(|branch| branch.ancestry.iter().map(|fork| fork.branch).chain([branch.id])).collect()
 }
 
-/// Returns the logical size of `branch` at a fork from it. An outage of its page servers must not fail a command.
-async fn find_fork_size(controller: &Controller, branch: BranchId, lsn: Lsn) -> Option<u64> {
+/// Returns the logical size that `branch` has added from its `start` up to a fork from it at `lsn`. An outage of its page
+/// servers must not fail a command.
+async fn find_fork_size(controller: &Controller, start: (BranchId, Lsn), branch: BranchId, lsn: Lsn) -> Option<u64> {
     if let Some(size) = controller.fork_sizes.lock().get(&(branch, lsn)) {
         return Some(*size);
     }
     let map = controller.shard_maps.get_record(&branch.get_database())?;
     map.shards.iter().all(|shard| controller.is_reachable(&shard.node)).then_some(())?;
-    let result = controller.call_node(&map.shards[0].node, &GetLogicalSizeAt { branch, lsn }, FORK_SIZE_TIMEOUT).await;
+    let call = GetAddedBytes { start, end: (branch, lsn) };
+    let result = controller.call_node(&map.shards[0].node, &call, FORK_SIZE_TIMEOUT).await;
     let size = result.inspect_err(|error| tracing::debug!(%branch, %lsn, %error, "a fork's size is unknown")).ok()?;
     let mut sizes = controller.fork_sizes.lock();
     if sizes.len() >= MAX_FORK_SIZE_COUNT {
@@ -109,11 +111,7 @@ async fn sum_token_storage(controller: &Controller, change: Option<LimitedChange
                 let wal_share = (get_length(needed_lsn) * mean_ratio.max(MIN_STORAGE_PER_WAL_BYTE)) as u64;
                 if wal_share < byte_count {
                     // A file copy of a database has almost no WAL.
-                    let sizes = tokio::join!(
-                        find_fork_size(controller, parent, start),
-                        find_fork_size(controller, branch.id, needed_lsn)
-                    );
-                    let growth = sizes.0.zip(sizes.1).map_or(0, |(initial, last)| last.saturating_sub(initial));
+                    let growth = find_fork_size(controller, (parent, start), branch.id, needed_lsn).await.unwrap_or(0);
                     byte_count = byte_count.min(wal_share.max(growth));
                 }
             }

@@ -1,5 +1,6 @@
 //! Handlers of the control calls.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
@@ -9,8 +10,8 @@ use branchline_page_protocol::{DirectoryListing, ShardRoute, ShardRoutes, fetch_
 use branchline_page_store::CleanupEffort;
 use branchline_rpc::RpcRouter;
 use branchline_rpc::calls::page_server::{
-    CleanUpDatabase, EstimateLogicalSize, FlushDatabase, GetIngestStatus, GetLogicalSize, GetLogicalSizeAt,
-    GetReplicaLsn, IngestStatus, ListHotChunks, PreloadShard,
+    CleanUpDatabase, EstimateLogicalSize, FlushDatabase, GetAddedBytes, GetIngestStatus, GetLogicalSize, GetReplicaLsn,
+    IngestStatus, ListHotChunks, PreloadShard,
 };
 use branchline_types::{BranchId, DatabaseId, Error, ErrorKind, Lsn, PAGE_SIZE, Result, ShardId};
 use futures::future::{join_all, try_join_all};
@@ -38,7 +39,7 @@ pub fn build_routes(attachments: Arc<Attachments>) -> Router {
         .add_handler(crate::scrub::scrub_archive)
         .add_handler(crate::scrub::scrub_layers)
         .add_handler(|attachments, GetLogicalSize { branch }| get_logical_size(attachments, branch))
-        .add_handler(|attachments, GetLogicalSizeAt { branch, lsn }| get_logical_size_at(attachments, branch, lsn))
+        .add_handler(get_added_bytes)
         .add_handler(|attachments, EstimateLogicalSize { branch }| estimate_logical_size(attachments, branch))
         .add_handler(|attachments, GetIngestStatus { branch }| get_ingest_status(attachments, branch))
         .add_handler(|attachments, GetReplicaLsn { branch }| get_replica_lsn(attachments, branch))
@@ -60,10 +61,26 @@ async fn get_logical_size(attachments: Arc<Attachments>, branch: BranchId) -> Re
     let lsn = head
         .ok_or_else(|| Error::refused(format!("the server of branch {branch} is waiting for the log servers")))?
         .lsn;
-    get_logical_size_at(attachments, branch, lsn).await
+    Ok(sum_fork_bytes(&fetch_directories(&attachments, (branch, lsn)).await?))
 }
 
-async fn get_logical_size_at(attachments: Arc<Attachments>, branch: BranchId, lsn: Lsn) -> Result<u64> {
+async fn get_added_bytes(attachments: Arc<Attachments>, GetAddedBytes { start, end }: GetAddedBytes) -> Result<u64> {
+    let (initial, mut last) =
+        tokio::try_join!(fetch_directories(&attachments, start), fetch_directories(&attachments, end))?;
+    let mut initial_counts = BTreeMap::new();
+    for DirectoryListing { directory, forks } in initial {
+        initial_counts.extend(forks.iter().map(|size| ((directory, size.relation, size.fork), size.block_count)));
+    }
+    for DirectoryListing { directory, forks } in &mut last {
+        for size in forks {
+            let initial_count = initial_counts.get(&(*directory, size.relation, size.fork)).copied().unwrap_or(0);
+            size.block_count = size.block_count.saturating_sub(initial_count);
+        }
+    }
+    Ok(sum_fork_bytes(&last))
+}
+
+async fn fetch_directories(attachments: &Attachments, (branch, lsn): (BranchId, Lsn)) -> Result<Vec<DirectoryListing>> {
     let node = &attachments.node;
     let map = node.context.metadata.get_required::<ShardMapRecord>(&branch.get_database()).await?;
     let routes = map.shards.iter().map(|shard| match node.log.get_nodes().get_record(&shard.node) {
@@ -74,7 +91,7 @@ async fn get_logical_size_at(attachments: Arc<Attachments>, branch: BranchId, ls
     let credential = node.context.issue_node_credential();
     let state = tokio::task::spawn_blocking(move || fetch_start_state(&routes, &credential, branch, lsn));
     match state.await.map_err(Error::internal)? {
-        Ok(state) => Ok(sum_fork_bytes(&state.directories)),
+        Ok(state) => Ok(state.directories),
         // A shard has moved. The caller holds no stale state, so it only has to retry.
         Err(error) if error.kind == ErrorKind::Fenced => Err(Error::unavailable(error)),
         Err(error) => Err(error),

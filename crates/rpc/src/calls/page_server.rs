@@ -12,13 +12,14 @@ pub struct GetLogicalSize {
 }
 define_call!(GetLogicalSize => u64);
 
-/// Like `GetLogicalSize`, at a retained `lsn`.
+/// Returns the bytes that relations have gained between two retained positions. A relation that has shrunk or was dropped
+/// subtracts nothing. Any page server answers for all shards.
 #[derive(Debug, Serialize, Deserialize)]
-pub struct GetLogicalSizeAt {
-    pub branch: BranchId,
-    pub lsn: Lsn,
+pub struct GetAddedBytes {
+    pub start: (BranchId, Lsn),
+    pub end: (BranchId, Lsn),
 }
-define_call!(GetLogicalSizeAt => u64);
+define_call!(GetAddedBytes => u64);
 
 /// Returns a lower bound of `GetLogicalSize` from one local look-up. It is short by at most a few stripes per shard for
 /// each relation, and by the ingest lag.
