@@ -111,3 +111,38 @@ def check_reads_can_move_after_it_has_left_a_lost_branch(context):
     time.sleep(10)
     result = cluster.run_command("restore", "shop", "--at", "now", "--route", "reads")
     assert_true(result.exit_code == 0, f"restore --route reads: {result}; the first endpoint set: {departure}")
+
+
+def assert_departure_succeeds(context, endpoint):
+    cluster = context.start_cluster(*CLUSTER_FLAGS, settings=SLOW_ARCHIVING)
+    uri = cluster.create_database("shop")
+    run_query(uri, CREATE_PLAIN_ORDERS, INSERT_100_ORDERS)
+    cluster.require_command("branch", "create", "shop/older", "--at", format_time(time.time()))
+    cluster.require_command("gc", "shop")
+    run_query(uri, INSERT_100_ORDERS)
+    cluster.require_command("restore", "shop", "--at", "now", "--name", "second", "--route", endpoint)
+    erase_nodes_together(cluster, cluster.list_nodes("log-server", "compute-agent"))
+    cluster.require_command("cluster", "up")
+    cluster.run_command("branch", "recover", "--all", "--accept-data-loss")
+    flags = ("older", "--restore-logins") if context.should_inject_fault else ("main",)
+    departure = cluster.run_command("endpoint", "set", "shop", endpoint, "--force", "--branch", *flags)
+    assert_true(departure.exit_code == 0, f"endpoint set: {departure}")
+    warning = departure.value["left_behind"]["warning"]
+    assert_true("branch second forks from" in warning, f"{warning=}")
+    cluster.require_command("branch", "delete", "shop/second")
+    cluster.require_command("branch", "recover", "--all", "--accept-data-loss")
+    rows = wait_for_query(cluster.get_uri("shop", endpoint), "SELECT count(*) FROM orders")
+    assert_true(rows == [(100,)], f"rows of {endpoint} after the recovery: {rows}")
+    return warning
+
+
+@define_case(timeout_seconds=400)
+def check_reads_leaves_lost_branch_for_unrelated_one_without_error(context):
+    """Trigger: `reads` is forced from a fork of lost WAL to an intact older branch. Control: to the parent."""
+    return assert_departure_succeeds(context, "reads")
+
+
+@define_case(timeout_seconds=400)
+def check_writes_leaves_lost_branch_for_unrelated_one_without_error(context):
+    """The same for `writes`."""
+    return assert_departure_succeeds(context, "writes")

@@ -123,7 +123,15 @@ pub async fn move_endpoint(
     let (previous_branch, endpoint) =
         request.commit_once(controller, &format_route_step(name), build_transaction).await?;
     let report_route = |error: Error| error.report_change(format!("changed the route of {name}"));
-    complete_route_change(controller, &find_endpoint(controller, database, name).await?).await.map_err(report_route)?;
+    if let Err(error) = complete_route_change(controller, &find_endpoint(controller, database, name).await?).await {
+        if options.force
+            && let Ok(Some(diverged)) = describe_lost_source(controller, previous_branch, &endpoint).await
+        {
+            tracing::warn!(%error, endpoint = name, "a branch that forks from lost WAL stays unfenced");
+            return Ok(Some(diverged));
+        }
+        return Err(report_route(error));
+    }
     if endpoint.is_read_only || previous_branch == endpoint.branch {
         return Ok(None);
     }
@@ -207,6 +215,35 @@ async fn leave_lost_branch(
         Ok((transaction, Some(diverged)))
     };
     request.commit_once(controller, &format!("leave-{name}"), build_transaction).await
+}
+
+/// Returns a result if the move to `endpoint` lacks only the fence of `source`, which forks from lost WAL and has no server.
+///
+/// That fence needs the lost log. The record keeps it pending, until the log returns or the recovery purges `source`.
+async fn describe_lost_source(
+    controller: &Controller,
+    source: BranchId,
+    endpoint: &EndpointRecord,
+) -> Result<Option<DivergedCommits>> {
+    let metadata = &controller.metadata;
+    let current = metadata.get_required::<EndpointRecord>(&endpoint.get_key()).await?;
+    let branch = metadata.get_required::<BranchRecord>(&source).await?.value;
+    let is_lost = current.version == endpoint.version
+        && current.get_pending_transfer().is_none()
+        && current.unfenced_branches == [source]
+        && controller.log.find_missing_ancestor_wal(&branch.ancestry).await?.is_some_and(|missing| missing.is_proven)
+        && !controller.log.has_writer_with_lease(&*metadata.get_required::<LogRecord>(&source).await?).await;
+    if !is_lost {
+        return Ok(None);
+    }
+    let report = match get_transfer_id(endpoint).load_outcome(controller, TRANSFER_STEP).await?.flatten() {
+        Some(Transfer::Completed(report)) => report,
+        _ => Default::default(),
+    };
+    let mut diverged = DivergedCommits { branch: branch.name, ..Default::default() }.add_report(report);
+    let warning = format!("branch {} forks from lost WAL, so it is fenced only once you delete it", diverged.branch);
+    diverged.warning = Some(Vec::from_iter(diverged.warning.into_iter().chain([warning])).join("; "));
+    Ok(Some(diverged))
 }
 
 /// Prepares the new branch. The outcome is the endpoint's previous branch and its new record.
