@@ -4,10 +4,11 @@
 //! It is in the object store because a controller's disk is disposable. No request waits for it, so an outage of the
 //! object store cannot delay a restore. The controller's own log gets each entry too.
 
+use std::fmt::Display;
 use std::sync::Arc;
 use std::time::Duration;
 
-use branchline_types::{Error, Result};
+use branchline_types::{Error, Result, Timestamp};
 use futures::{StreamExt, TryStreamExt};
 use object_store::path::Path;
 use object_store::{ObjectMeta, ObjectStoreExt};
@@ -67,6 +68,21 @@ pub fn record_request(controller: Arc<Controller>, entry: AuditEntry) -> oneshot
     status_sender
 }
 
+/// A damaged object must neither hide the other entries, nor go unnoticed.
+fn build_error_entry(object: &ObjectMeta, error: impl Display) -> AuditEntry {
+    let name_time = object.location.filename().and_then(|name| name.rsplit_once('-')?.0.parse().ok());
+    AuditEntry {
+        time: name_time.or_else(|| object.last_modified.to_rfc3339().parse().ok()).unwrap_or_else(Timestamp::now),
+        token: None,
+        controller: String::new(),
+        method: String::new(),
+        path: String::new(),
+        parameters: Default::default(),
+        status: None,
+        error: Some(format!("{} is unreadable: {error}", object.location)),
+    }
+}
+
 /// S3 lists names in order, and RFC 3339 times in UTC sort as text.
 pub async fn list_entries(controller: &Controller, query: &AuditQuery) -> Result<Vec<AuditEntry>> {
     if query.limit > MAX_LISTED_ENTRIES {
@@ -75,8 +91,12 @@ pub async fn list_entries(controller: &Controller, query: &AuditQuery) -> Result
     let objects = &controller.context.objects;
     let read_entry = |object: ObjectMeta| async move {
         let read_bytes = async { objects.get(&object.location).await?.bytes().await };
-        let bytes = read_bytes.await.map_err(Error::unavailable)?;
-        serde_json::from_slice(&bytes).map_err(|error| Error::corruption(format!("{}: {error}", object.location)))
+        match read_bytes.await {
+            Ok(bytes) => Ok(serde_json::from_slice(&bytes).unwrap_or_else(|error| build_error_entry(&object, error))),
+            // A lifecycle rule can delete a listed object.
+            Err(error @ object_store::Error::NotFound { .. }) => Ok(build_error_entry(&object, error)),
+            Err(error) => Err(Error::unavailable(error)),
+        }
     };
     let listed = objects.list_with_offset(Some(&PREFIX.into()), &format!("{PREFIX}/{}", query.since).into());
     listed

@@ -123,6 +123,7 @@ impl AuditArguments {
 }
 
 fn format_entry(entry: &AuditEntry) -> [String; 4] {
-    let request = format!("{} {} {}", entry.method, entry.path, serde_json::Value::from(entry.parameters.clone()));
+    let parameters = serde_json::Value::from(entry.parameters.clone());
+    let request = entry.error.clone().unwrap_or_else(|| format!("{} {} {parameters}", entry.method, entry.path));
     [entry.time.to_string(), format_optional(entry.token.as_ref()), format_optional(entry.status), request]
 }

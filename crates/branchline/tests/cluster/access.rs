@@ -1,5 +1,6 @@
 //! Scoped API tokens and the audit log.
 
+use object_store::ObjectStoreExt;
 use serde_json::{Value, json};
 use tokio_postgres::error::SqlState;
 
@@ -168,6 +169,23 @@ async fn audit_log_has_changes_and_refusals_without_secrets_and_outlives_its_con
     cluster.start_node("controller-1").await;
     assert_eq!(summarize_entries().await, expected);
     assert_eq!(cluster.run_json(&["audit", "--since", "0s ago"]).await, json!([]));
+}
+
+#[tokio::test]
+async fn audit_log_lists_an_unreadable_entry_beside_the_others() {
+    let cluster = TestCluster::start().await;
+    let path = "audit/v1/2020-01-01T00:00:00.000000Z-0000000000000001.json";
+    cluster.open_object_store().put(&path.into(), "{\"time\":".into()).await.unwrap();
+    TokenUser::create(&cluster, "dashboard", &["--scope", "read"]).await;
+    let command = ["audit", "--since", "2019-01-01T00:00:00Z"];
+    wait_until("the request's entry is stored", async || cluster.run_json(&command).await[1]["path"] == "/v1/tokens")
+        .await;
+    let entry = &cluster.run_json(&command).await[0];
+    assert!(
+        get_text(&entry["time"]).starts_with("2020-01-01T00:00:00") && get_text(&entry["error"]).contains(path),
+        "{entry}"
+    );
+    assert!(cluster.run_command(&command).await.stdout.contains(&format!("{path} is unreadable")));
 }
 
 #[tokio::test]

@@ -97,4 +97,7 @@ pub struct AuditEntry {
     pub parameters: serde_json::Map<String, serde_json::Value>,
     /// The HTTP status, or null if the request is running or its controller failed.
     pub status: Option<u16>,
+    /// Why the stored entry cannot be read. Only `time` is then known.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub error: Option<String>,
 }

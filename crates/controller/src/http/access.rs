@@ -177,6 +177,7 @@ pub async fn serve_request(
             path: parts.uri.path().to_owned(),
             parameters: audit::extract_parameters(&body),
             status: None,
+            error: None,
         };
         audit::record_request(controller.clone(), entry)
     });
