@@ -25,6 +25,18 @@ That test also made every move fail with a generated column whose text has the c
 **Still open.** A switch that no catalog shows, from a sequence that no function named, or to one that was used before the fork or set only after it.
 It looks like two independent sequences of which one has gone quiet (`move_repeats_no_id_after_switch_to_used_sequence_by_computed_name`).
 
+A later search for one rule without a guess found none that is safe. These were rejected by analysis, and not built:
+
+|Rule|Reason|
+|---|---|
+|Advance every sequence to the furthest position of any other|One `bigint` sequence would exhaust each `integer` one, and every invoice number would jump|
+|Advance a sequence beyond the source's largest value in the columns that it feeds|A computed name hides those columns on the target too, and the mistake can have deleted the rows|
+|Refuse if a sequence has gone quiet while one that is ahead has advanced|Both open cases then differ from `writes_returns_to_former_branch_after_first_use_of_sequence`, which must succeed, only in a function's text|
+|The same, but only if a function that calls `nextval` has changed|A return from a migration of a tenants' trigger would need one `setval` for each quiet tenant. It still misses a name that a table or the application supplies|
+|Record which sequence each inserted value came from|`nextval` writes WAL only for every 32nd value, and a value that passes through the application has no origin|
+
+If the application chooses the sequence, a switch and two independent sequences give the same catalogs, and can give the same WAL. So any rule either misses the first or refuses the second.
+
 **Cost.** A new refusal, which `setval` ends, and scans of `pg_attrdef` and `pg_type` in each read of the sequences. On a saturated machine, with 20 defaults in each table, a move held
 writes for about 2 s instead of 0.7 s with 8,000 tables, and for 2.7-5.9 s instead of 0.9-1.5 s with 20,000.
 

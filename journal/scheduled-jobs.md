@@ -56,6 +56,12 @@ connection [ends with that statement](bug-nested-statement-outlasted-pause.md).
 |Treat each login during a job's open socket as the job's|A pause would end clients' transactions, and a pooler's earlier connections would still pass|
 |End, at the pause, each backend whose client has disconnected|The close can arrive after the pause returns, so it narrows the interval and removes neither case|
 |Refuse jobs' connections to other addresses|It breaks every job that uses `postgres_fdw` or HTTP|
+|The job marks its SCRAM nonce, and the gateway passes that on|It passes a TCP proxy, but a pooler logs in itself. It needs hooks in libpq's random numbers, and a change of the gateways' protocol|
+|The pause half-closes the job's sockets, and waits for each peer's close|A stalled or unrelated peer would block `off`, and a job can have closed its socket before the pause|
+
+No complete fix is possible in the server. A job can hand its request to a pooler, disconnect and exit before the pause. The server then has the same state, and
+receives the same bytes on the same connection, as if a client had sent that request. `request_that_proxy_delivers_after_pause_does_not_commit` shows the gap
+with a TCP proxy, and is expected to fail.
 
 ## Real extensions
 

@@ -4,6 +4,7 @@ import os
 import shutil
 import socket
 import subprocess
+import threading
 import time
 from contextlib import suppress
 from pathlib import Path
@@ -157,13 +158,17 @@ def check_paused_job_commits_nothing_through_gateway(context):
     assert_equal("row count", count_runs(uri), 1)
 
 
-def start_load_balancer(context, uri):
-    """Return uri with the port of a TCP proxy, which hides its clients' addresses from the gateway."""
+def start_load_balancer(context, uri, observe_data=lambda _: None):
+    """Return uri with the port of a TCP proxy, which hides its clients' addresses from the gateway.
+
+    It calls observe_data before it forwards any bytes.
+    """
     listener, gateway = context.enter_context(socket.create_server(("127.0.0.1", 0))), urlsplit(uri)
 
     def copy_bytes(source, destination):
         with suppress(OSError):
             while data := source.recv(1 << 16):
+                observe_data(data)
                 destination.sendall(data)
             destination.shutdown(socket.SHUT_WR)
 
@@ -222,6 +227,39 @@ def check_statement_of_disconnected_job_does_not_commit_after_pause(context):
     list_backends = "SELECT pid FROM pg_stat_activity WHERE query = 'DELETE FROM runs'"
     require_condition(wait_until(lambda: not run_query(uri, list_backends), 20), "the job's backend is still running")
     assert_equal("row count", count_runs(uri), int(context.should_inject_fault))
+
+
+@define_case(timeout_seconds=200)
+def check_request_that_proxy_delivers_after_pause_does_not_commit(context):
+    """A proxy delays a job's statement, and its disconnection by a further 2 s.
+
+    Trigger: the statement arrives after `off` has returned. Control: it arrives before, and waits for a lock.
+    """
+    cluster, uri = start_with_job_worker(context)
+    run_query(uri, "CREATE EXTENSION dblink", INSERT_RUN)
+    is_received, is_released = threading.Event(), threading.Event()
+
+    def delay_deletion(data):
+        if b"DELETE" in data and context.should_inject_fault:
+            is_received.set()
+            is_released.wait(60)
+        elif is_released.is_set():
+            time.sleep(2)
+
+    locker = context.open_connection(uri)
+    run_statement(locker, "BEGIN; SELECT FROM runs FOR UPDATE")
+    job_uri = start_load_balancer(context, uri, delay_deletion)
+    configure_job(uri, interval="1h", statement=f"SELECT dblink_exec('{job_uri}', 'DELETE FROM runs')")
+    set_jobs(cluster, "on")
+    if context.should_inject_fault:
+        require_condition(is_received.wait(30), "the job sent no statement")
+    else:
+        wait_for_lock_waiter(uri)
+    set_jobs(cluster, "off")
+    run_statement(locker, "COMMIT")
+    is_released.set()
+    wait_until(lambda: count_runs(uri) == 0, 5)
+    assert_equal("row count", count_runs(uri), 1)
 
 
 @define_case(timeout_seconds=200)
