@@ -33,7 +33,7 @@ FILE_KINDS = {
     "prepared_transactions": r"pg_twophase/.*",
     "replication": r"pg_(logical|replslot)/.*",
     "wal": r"pg_wal/.*",
-    "shared_memory": r"pg_(dynshmem|stat|stat_tmp)/.*",
+    "statistics": r"pg_(stat|stat_tmp)/.*",
 }
 DATABASE_FLAGS = (
     *("--set", "timezone=Asia/Tokyo", "--set", "autovacuum=off"),
@@ -49,6 +49,7 @@ SETUP_STATEMENTS = (
     "BEGIN; SELECT FROM orders WHERE id <= 9 FOR SHARE; SAVEPOINT first; DELETE FROM orders WHERE id <= 9; COMMIT",
     "BEGIN; INSERT INTO orders VALUES (3000); PREPARE TRANSACTION 'pending'",
     "SELECT pg_create_physical_replication_slot('standby', true)",
+    "SET branchline.run_task = write_statistics",
     "CHECKPOINT",
     "SELECT pg_buffercache_evict_all()",
     "SET branchline.run_task = evict_pages",

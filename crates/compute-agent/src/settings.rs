@@ -25,7 +25,7 @@ const DEFAULT_SETTINGS: [(&str, &str); 17] = [
     ("maintenance_io_concurrency", "64"),
     // With `io_method=sync` a process uses one I/O handle at a time, and every start initializes all of them.
     ("io_max_concurrency", "4"),
-    // The segments then go with the directory. After a crash nothing would delete them from /dev/shm.
+    // The shim keeps these segments in the server's memory. After a crash nothing would delete them from /dev/shm.
     ("dynamic_shared_memory_type", "mmap"),
     // These are the only tablespaces in storage, and a standby refuses to start with them otherwise.
     ("allow_in_place_tablespaces", "on"),

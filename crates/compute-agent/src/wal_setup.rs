@@ -173,8 +173,8 @@ impl WalSetup {
         server: &Arc<SharedServer>,
         directory: &Arc<ServerDirectory>,
     ) -> Result<WalService> {
-        let slot_directory = directory.clone();
-        run_blocking(move || self.slots.write_files(&slot_directory, self.is_standby)).await?;
+        let (slot_server, slot_directory) = (server.clone(), directory.clone());
+        run_blocking(move || self.slots.write_files(&slot_server, &slot_directory, self.is_standby)).await?;
         let service = WalService::start(cluster, server, directory, self.origin, self.timeline, self.has_archiver)?;
         if !self.is_standby {
             // The archiver's first request can precede the end of the start, and segment names follow from this file.

@@ -66,7 +66,9 @@ pub use duties::Duty;
 pub use huge_pages::{HUGE_PAGE_BYTES, collapse_huge_page, map_aligned};
 pub use job_gate::JobGate;
 pub use jobs::{ConnectionKey, JobAdmission};
-pub use local_files::{DiskReserve, FileError, LocalFile, SizeKey, compute_page_checksum};
+pub use local_files::{
+    DiskReserve, FileError, LocalFile, MAPPING_DIRECTORY, MappingFile, SizeKey, compute_page_checksum,
+};
 pub use pages::{
     Access, Backend, BufferedPage, CANCEL_DELAY, HotPage, IndexPrefetcher, IndexScan, LoadBatch, PageLoader,
     PageRanking, PageReader, ReadClass, Readahead, ScanPage, ScanStep, Statistics,

@@ -1054,6 +1054,7 @@ declare_postgres_interface! {
         fn exprType(expression: *const Node) -> Oid;
         fn expression_tree_walker_impl(node: *mut Node, walker: tree_walker_callback, context: *mut c_void) -> bool;
         fn geterrcode() -> c_int;
+        fn HistoricSnapshotActive() -> bool;
         fn HoldingBufferPinThatDelaysRecovery() -> bool;
         fn errfinish(file: *const c_char, line: c_int, function: *const c_char);
         fn errstart(level: c_int, domain: *const c_char) -> bool;

@@ -2,7 +2,7 @@
 
 #![allow(unsafe_code)]
 
-use std::ffi::{c_int, c_void};
+use std::ffi::c_int;
 use std::ops::Range;
 use std::ptr;
 use std::sync::OnceLock;
@@ -28,28 +28,15 @@ const REFUSAL_DIVISOR: usize = 32;
 /// Unset if PostgreSQL got reserved huge pages.
 static SEGMENT_ADDRESSES: OnceLock<Range<usize>> = OnceLock::new();
 
-/// The main segment is the first anonymous shared mapping after the shim has attached. It only gets an aligned address.
-#[unsafe(no_mangle)]
-unsafe extern "C" fn mmap(
-    address: *mut c_void,
-    byte_count: usize,
-    protection: c_int,
-    flags: c_int,
-    descriptor: c_int,
-    offset: libc::off_t,
-) -> *mut c_void {
-    if address.is_null()
-        && (protection, flags) == (libc::PROT_READ | libc::PROT_WRITE, libc::MAP_SHARED | libc::MAP_ANONYMOUS)
+/// Returns the result of an `mmap` without an address, if it maps the main segment. That is the first anonymous shared mapping
+/// after the shim has attached, and it only gets an aligned address.
+pub fn map_main_segment(byte_count: usize, protection: c_int, flags: c_int) -> Option<usize> {
+    let is_main_segment = (protection, flags)
+        == (libc::PROT_READ | libc::PROT_WRITE, libc::MAP_SHARED | libc::MAP_ANONYMOUS)
         && find_server().is_some()
-        && SEGMENT_ADDRESSES.get().is_none()
-        && let Ok(start) = map_aligned(byte_count, None)
-    {
-        SEGMENT_ADDRESSES.get_or_init(|| start..start + byte_count);
-        return ptr::with_exposed_provenance_mut(start);
-    }
-    // SAFETY: the arguments are the caller's.
-    let result = unsafe { libc::syscall(libc::SYS_mmap, address, byte_count, protection, flags, descriptor, offset) };
-    ptr::with_exposed_provenance_mut(result as usize)
+        && SEGMENT_ADDRESSES.get().is_none();
+    let start = is_main_segment.then(|| map_aligned(byte_count, None))?.ok()?;
+    Some(SEGMENT_ADDRESSES.get_or_init(|| start..start + byte_count).start)
 }
 
 fn is_allocated(address: usize) -> bool {

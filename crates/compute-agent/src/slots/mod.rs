@@ -5,9 +5,12 @@
 
 pub mod pin;
 
+use std::os::fd::AsFd;
 use std::os::unix::fs::FileExt;
 
-use branchline_compute_shared::{FILL_WAL_PAGE_SQL, SlotChange, SlotLog, format_restore_slot_sql};
+use branchline_compute_shared::{
+    FILL_WAL_PAGE_SQL, MappingFile, SharedServer, SlotChange, SlotLog, format_restore_slot_sql,
+};
 use branchline_page_protocol::{SLOT_LOG_PREFIX, SmallFile};
 use branchline_postgres_format::{SLOT_DIRECTORY, SlotState};
 use branchline_types::{BranchId, ErrorKind, Result};
@@ -47,25 +50,29 @@ impl LoggedSlots {
         Ok(slots)
     }
 
-    pub fn write_files(&self, directory: &ServerDirectory, is_standby: bool) -> Result<()> {
+    pub fn write_files(&self, server: &SharedServer, directory: &ServerDirectory, is_standby: bool) -> Result<()> {
         self.iterate_changes().try_for_each(|change| match change {
             SlotChange::SaveSlot { name, contents } if !is_standby => {
                 directory.create_directory(&format!("{SLOT_DIRECTORY}/{name}"))?;
                 directory.write_file(&SlotState::format_path(name), contents)
             }
-            change => stage_change(directory, change),
+            change => stage_change(server, directory, change),
         })
     }
 }
 
 /// Applies a change from the log to a standby's directory.
-pub fn stage_change(directory: &ServerDirectory, change: SlotChange) -> Result<()> {
+pub fn stage_change(server: &SharedServer, directory: &ServerDirectory, change: SlotChange) -> Result<()> {
     let format_staging_path = |name| format!("{STAGING_DIRECTORY}/{name}{STAGING_SUFFIX}");
     match change {
         SlotChange::SaveSlot { name, contents } => directory.write_file(&format_staging_path(name), contents),
         SlotChange::DropSlot { name } => directory.remove_file_if_present(&format_staging_path(name)),
         SlotChange::WriteChunk { path, offset, contents } => {
-            Ok(directory.open_for_update(path)?.write_all_at(contents, offset)?)
+            let file = directory.open_for_update(path)?;
+            file.write_all_at(contents, offset)?;
+            // PostgreSQL verifies a snapshot itself.
+            let Some(mapping) = MappingFile::parse(path) else { return Ok(()) };
+            Ok(server.record_mapping_bytes(mapping, file.as_fd(), offset, contents)?)
         }
     }
 }

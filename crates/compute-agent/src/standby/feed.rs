@@ -357,7 +357,7 @@ fn apply_file_change(record: &Record, source: &FeedSource, progress: &watch::Sen
     } else if change.path == SNAPSHOT_PATH {
         progress.send_modify(|progress| progress.has_unlogged_snapshot = contents.is_some());
     } else if let Some(change) = SlotLog(source.shared.get_routing()?.branch).decode_change(change.path, contents) {
-        crate::slots::stage_change(&source.directory, change)?;
+        crate::slots::stage_change(&source.shared, &source.directory, change)?;
     }
     Ok(())
 }

@@ -18,13 +18,18 @@ use crate::SharedServer;
 const PAGE_BYTES: u64 = PAGE_SIZE as u64;
 
 /// Returns the block of `offset`, and the range in it of the first of `byte_count` bytes from there.
-fn locate_bytes(offset: u64, byte_count: usize) -> (u32, Range<usize>) {
+pub(super) fn locate_bytes(offset: u64, byte_count: usize) -> (u32, Range<usize>) {
     let start = (offset % PAGE_BYTES) as usize;
     ((offset / PAGE_BYTES) as u32, start..PAGE_SIZE.min(start + byte_count))
 }
 
 impl SharedServer {
-    fn update_checksum(&self, file: LocalFile, block: u32, update: impl FnOnce(u64) -> u64) -> Result<(), FileError> {
+    pub(super) fn update_checksum(
+        &self,
+        file: LocalFile,
+        block: u32,
+        update: impl FnOnce(u64) -> u64,
+    ) -> Result<(), FileError> {
         let checksums = self.lock_checksums(file.id, block)?;
         let checksum = update(checksums.get_checksum(block));
         if checksums.set_checksums(block..block + 1, checksum, MAX_CHUNK_COUNT)? {

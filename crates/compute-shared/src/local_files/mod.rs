@@ -6,6 +6,7 @@
 mod byte_files;
 pub(crate) mod checksums;
 mod reserve;
+mod rewrite_mappings;
 mod sizes;
 #[cfg(test)]
 mod tests;
@@ -23,6 +24,7 @@ use rustix::io::Errno;
 
 use self::checksums::MAX_CHUNK_COUNT;
 pub use self::reserve::DiskReserve;
+pub use self::rewrite_mappings::{MAPPING_DIRECTORY, MappingFile};
 pub use self::sizes::SizeKey;
 use crate::SharedServer;
 

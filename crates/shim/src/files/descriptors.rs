@@ -4,10 +4,11 @@ use std::cell::RefCell;
 use std::mem::ManuallyDrop;
 use std::os::fd::RawFd;
 
-use branchline_compute_shared::{LocalFile, SizeKey};
+use branchline_compute_shared::{LocalFile, MappingFile, SizeKey};
 use branchline_postgres_format::RelationPath;
 use branchline_types::Lsn;
 
+use super::dynamic_memory::DynamicSegment;
 use super::relation::RelationFile;
 
 #[derive(Clone, Copy)]
@@ -18,9 +19,11 @@ pub enum Descriptor {
     Relation(RelationFile),
     /// A WAL segment that is open for writing, with the LSN of its first byte.
     Wal(Lsn),
-    /// A rewrite mapping for logical decoding, which a sync logs.
-    RewriteMapping,
-    /// A file that a statement can do without, so it must leave the disk's reserve free.
+    /// A new rewrite mapping for logical decoding, which a sync logs.
+    RewriteMapping(MappingFile),
+    /// The placeholder of a segment of dynamic shared memory.
+    DynamicSegment(DynamicSegment),
+    /// A file whose transfers are not whole pages. A statement can do without it, so it must leave the disk's reserve free.
     Temporary(LocalFile),
     /// Any other file in the data directory. It needs no sync, because a crash discards the directory.
     Disposable,

@@ -9,12 +9,14 @@ use std::io::{IoSlice, IoSliceMut};
 use std::os::fd::{AsRawFd, BorrowedFd, IntoRawFd};
 use std::{ptr, slice};
 
+use branchline_compute_shared::MappingFile;
 use libc::{AT_FDCWD, iovec, off_t, syscall};
 use rustix::fs::{self, Mode, OFlags, SeekFrom};
 use rustix::io::Errno;
 use rustix::net::SendFlags;
 
 use super::descriptors::{Descriptor, get_descriptor, remove_descriptor};
+use super::dynamic_memory::DynamicSegment;
 use super::paths::{self, DataPath};
 use super::{CallResult, slot_files, wal, wal_directory};
 use crate::lease::check_lease;
@@ -84,11 +86,30 @@ unsafe fn borrow_buffers<'a>(vectors: *const iovec, count: c_int) -> Vec<IoSlice
 unsafe fn shrink_file(path: *const c_char, new_size: u64, call: impl FnOnce() -> c_long) -> c_long {
     // SAFETY: the caller passes null or a C string.
     let Some((file, size)) = unsafe { parse_data_path(path) }.and_then(paths::find_local_file) else { return call() };
-    let remove_bytes = || match convert_to_errno(call()) {
+    convert_result(get_server().shrink_local_file(file, new_size..size, || check_result(call())).map(|()| 0))
+}
+
+/// `result` is that of a system call that returns zero on success.
+fn check_result(result: c_long) -> Result<(), Errno> {
+    match convert_to_errno(result) {
         0 => Ok(()),
         errno => Err(Errno::from_raw_os_error(errno as c_int)),
-    };
-    convert_result(get_server().shrink_local_file(file, new_size..size, remove_bytes).map(|()| 0))
+    }
+}
+
+unsafe fn remove_file(path: *const c_char) -> c_long {
+    // SAFETY: the caller passes null or a C string.
+    unsafe {
+        let call = || syscall(libc::SYS_unlinkat, AT_FDCWD, path, 0);
+        let relative_path = parse_data_path(path).map_or("", |path| path.relative);
+        if let Some(segment) = DynamicSegment::parse(relative_path) {
+            convert_result(segment.remove_contents().map(|()| 0).map_err(Into::into))
+        } else if let Some(mapping) = MappingFile::parse(relative_path) {
+            convert_result(get_server().remove_mapping(mapping, || check_result(call())).map(|()| 0))
+        } else {
+            shrink_file(path, 0, call)
+        }
+    }
 }
 
 /// Runs a positioned transfer at the file's cursor.
@@ -116,8 +137,8 @@ fn refuse_wal_write() -> c_long {
 unsafe fn sync_file(descriptor: c_int, call_number: c_long) -> c_long {
     match get_descriptor(descriptor) {
         Some(Descriptor::Wal(_)) => convert_result(pipeline::finish_flush().map(|()| 0).map_err(Into::into)),
-        Some(Descriptor::RewriteMapping) => {
-            convert_result(slot_files::log_mapping(descriptor).map(|()| 0).map_err(Into::into))
+        Some(Descriptor::RewriteMapping(mapping)) => {
+            convert_result(slot_files::log_mapping(mapping, descriptor).map(|()| 0).map_err(Into::into))
         }
         Some(_) => 0,
         // The postmaster's lock file is the only one that it syncs before it attaches.
@@ -262,6 +283,7 @@ export_functions! {
                 convert_result(transfer_at_cursor(file, |offset| super::write_local_file(local_file, file, buffers, offset)))
             }
             Some(Descriptor::Wal(_)) => refuse_wal_write(),
+            Some(Descriptor::DynamicSegment(segment)) => convert_result(segment.append_zeros(count).map_err(Into::into)),
             // These writes append.
             Some(Descriptor::Temporary(local_file)) => {
                 let bytes = slice::from_raw_parts(buffer.cast(), count);
@@ -273,7 +295,7 @@ export_functions! {
 
     fn [pwrite, pwrite64] (descriptor: c_int, buffer: *const c_void, count: usize, offset: off_t) -> isize {
         match get_descriptor(descriptor) {
-            Some(Descriptor::Relation(_) | Descriptor::Local(_) | Descriptor::Temporary(_)) => {
+            Some(Descriptor::Relation(_) | Descriptor::Local(_) | Descriptor::Temporary(_) | Descriptor::RewriteMapping(_)) => {
                 pwritev(descriptor, &iovec { iov_base: buffer.cast_mut(), iov_len: count }, 1, offset) as c_long
             }
             Some(Descriptor::Wal(segment_lsn)) => {
@@ -302,7 +324,26 @@ export_functions! {
                     Ok(written_count + super::write_temporary_file(local_file, BorrowedFd::borrow_raw(descriptor), bytes, offset)?)
                 }))
             }
+            // PostgreSQL passes one buffer, and a short write is valid for more.
+            Some(Descriptor::RewriteMapping(mapping)) if count > 0 => {
+                let bytes = slice::from_raw_parts((*vectors).iov_base.cast(), (*vectors).iov_len);
+                convert_result(slot_files::write_mapping(mapping, BorrowedFd::borrow_raw(descriptor), bytes, offset as u64))
+            }
             _ => syscall(libc::SYS_pwritev, descriptor, vectors, count, offset, 0),
+        }
+    }
+
+    fn [mmap, mmap64] (address: *mut c_void, count: usize, protection: c_int, flags: c_int, descriptor: c_int, offset: off_t) -> *mut c_void {
+        if address.is_null() && let Some(start) = crate::huge_pages::map_main_segment(count, protection, flags) {
+            return ptr::with_exposed_provenance_mut(start);
+        }
+        let location = match (descriptor >= 0).then(|| get_descriptor(descriptor)).flatten() {
+            Some(Descriptor::DynamicSegment(segment)) => segment.locate_contents(),
+            _ => Ok((descriptor, offset)),
+        };
+        match location {
+            Ok((descriptor, offset)) => syscall(libc::SYS_mmap, address, count, protection, flags, descriptor, offset),
+            Err(errno) => convert_result(Err(errno.into())),
         }
     }
 
@@ -369,7 +410,7 @@ export_functions! {
             return 0;
         }
         let preparation = parse_data_path(path).map_or_else(|| announce_file_change(path), paths::prepare_removal);
-        continue_call(preparation, || shrink_file(path, 0, || syscall(libc::SYS_unlinkat, AT_FDCWD, path, 0)))
+        continue_call(preparation, || remove_file(path))
     }
 
     fn [rename] (source: *const c_char, target: *const c_char) -> c_int {

@@ -5,6 +5,7 @@
 
 mod descriptors;
 mod disk_reserve;
+mod dynamic_memory;
 mod exports;
 pub mod misses;
 mod paths;

@@ -2,12 +2,14 @@
 
 use std::borrow::Cow;
 use std::ffi::{CStr, CString};
-use std::os::fd::{AsRawFd, OwnedFd};
+use std::os::fd::{AsFd, AsRawFd, OwnedFd};
 use std::os::unix::ffi::OsStringExt;
 use std::sync::OnceLock;
 
 use branchline_compute_shared::{AUTO_CONFIGURATION_PATH, CONFIGURATION_PATHS, append_checksum, strip_checksum};
-use branchline_compute_shared::{Backend, FileClass, FileError, LocalFile, SizeKey, classify_new_file, load_slru_file};
+use branchline_compute_shared::{
+    Backend, FileClass, FileError, LocalFile, MappingFile, SizeKey, classify_new_file, load_slru_file,
+};
 use branchline_page_protocol::{encode_file_change, parse_slru_path};
 use branchline_postgres_format::{DatabaseDirectory, RelationPath};
 use branchline_types::{Error, Fork, ResultExt};
@@ -15,6 +17,7 @@ use rustix::fs::{self, Mode, OFlags};
 use rustix::io::Errno;
 
 use super::descriptors::{Descriptor, get_copy_source, set_copy_source, set_descriptor};
+use super::dynamic_memory::DynamicSegment;
 use super::relation::{RelationFile, discard_tail};
 use super::{CallResult, slot_files, use_page_reader, wal_directory};
 use crate::backend::{CurrentProcess, log_noop_record};
@@ -77,6 +80,7 @@ pub fn locate_directory(path: DataPath<'_>) -> CallResult<&CStr> {
     if path.relative == "pg_wal" {
         crate::time_barrier::mark_backup_end();
     }
+    slot_files::prepare_listing(path.relative)?;
     materialize_directory(path)?;
     Ok(wal_directory::redirect_listing(path.relative)?.unwrap_or(path.original))
 }
@@ -106,6 +110,11 @@ pub fn open_file(path: DataPath, flags: OFlags, mode: Mode) -> CallResult<OwnedF
             located_path => open_relation_file(&located_path, relation_path, flags),
         };
     }
+    if let Some(segment) = DynamicSegment::parse(path.relative) {
+        let placeholder = segment.open_placeholder(flags)?;
+        set_descriptor(placeholder.as_raw_fd(), Descriptor::DynamicSegment(segment));
+        return Ok(placeholder);
+    }
     if let Some(original) = crate::wal_sender::skipped_timelines::redirect_segment(path.relative) {
         return open_file(DataPath { original: &original, relative: &original.to_string_lossy() }, flags, mode);
     }
@@ -130,7 +139,6 @@ pub fn open_file(path: DataPath, flags: OFlags, mode: Mode) -> CallResult<OwnedF
         Some((_, lsn)) if !is_read_only(flags) && read_global!(MyBackendType) != sys::B_WAL_RECEIVER => {
             Descriptor::Wal(lsn)
         }
-        _ if slot_files::is_new_mapping(path.relative) => Descriptor::RewriteMapping,
         _ if super::disk_reserve::is_temporary_file(path.relative) => {
             let local_file = LocalFile::for_byte_file(path.relative);
             // An earlier file with this name was truncated by the call, or removed with its renamed directory.
@@ -139,7 +147,10 @@ pub fn open_file(path: DataPath, flags: OFlags, mode: Mode) -> CallResult<OwnedF
             }
             Descriptor::Temporary(local_file)
         }
-        _ => LocalFile::parse(path.relative).map_or(Descriptor::Disposable, Descriptor::Local),
+        _ => match MappingFile::parse(path.relative) {
+            Some(mapping) => slot_files::track_mapping(mapping, file.as_fd(), flags)?,
+            None => LocalFile::parse(path.relative).map_or(Descriptor::Disposable, Descriptor::Local),
+        },
     };
     set_descriptor(file.as_raw_fd(), descriptor);
     Ok(file)

@@ -3,23 +3,26 @@
 //! PostgreSQL lets vacuum pass a slot's old `catalog_xmin` only after it has replaced the state file. The slot's record
 //! therefore precedes every removal of a row that its previous state protected.
 
+#![allow(unsafe_code)]
+
 use std::io::ErrorKind;
-use std::os::fd::RawFd;
+use std::os::fd::{BorrowedFd, RawFd};
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 
-use branchline_compute_shared::{Backend, DROPPED_SLOT_PREFIX, SlotLog};
+use branchline_compute_shared::{Backend, DROPPED_SLOT_PREFIX, MAPPING_DIRECTORY, MappingFile, SlotLog};
 use branchline_postgres_format::{SLOT_DIRECTORY, SlotState};
 use branchline_types::{Error, Result, ResultExt};
+use rustix::fs::OFlags;
 
+use super::CallResult;
+use super::descriptors::Descriptor;
 use crate::backend::CurrentProcess;
 use crate::errors::SLOT_REFUSAL;
 use crate::postgres::{is_in_recovery, read_global, sys};
 use crate::release::may_change_server_state;
 use crate::server::get_server;
 use crate::slots::log_slot_records;
-
-const MAPPING_PREFIX: &str = "pg_logical/mappings/";
 
 fn read_file_if_present(path: &str) -> Result<Option<Vec<u8>>> {
     match std::fs::read(path) {
@@ -75,16 +78,46 @@ pub fn log_rename(source: &str, target: &str) -> Result<()> {
     })
 }
 
-/// Tells whether an `fsync` of `path` by this process completes a rewrite mapping. Each checkpoint syncs all of them again.
-pub fn is_new_mapping(path: &str) -> bool {
-    path.starts_with(MAPPING_PREFIX) && read_global!(MyBackendType) != sys::B_CHECKPOINTER
+/// Decoding uses only the mappings of committed rewrites, whereas a base backup can read one that is being written.
+fn is_decoding() -> bool {
+    // SAFETY: it only reads a variable.
+    unsafe { sys::HistoricSnapshotActive() }
 }
 
-pub fn log_mapping(descriptor: RawFd) -> Result<()> {
+/// Prepares for a listing of the directory `path`.
+pub fn prepare_listing(path: &str) -> CallResult<()> {
+    if path == MAPPING_DIRECTORY && is_decoding() { get_server().verify_mapping_directory() } else { Ok(()) }
+}
+
+/// Classifies `file`, which was opened with `flags`. A rewrite sets `WRONLY`, and the checkpointer syncs with `RDWR`.
+pub fn track_mapping(mapping: MappingFile, file: BorrowedFd, flags: OFlags) -> CallResult<Descriptor> {
+    let access_mode = flags & OFlags::RWMODE;
+    if access_mode == OFlags::WRONLY && read_global!(MyBackendType) != sys::B_STARTUP {
+        if flags.contains(OFlags::EXCL) {
+            get_server().record_mapping_bytes(mapping, file, 0, &[])?;
+        }
+        Ok(Descriptor::RewriteMapping(mapping))
+    } else if access_mode == OFlags::RDONLY && is_decoding() && get_server().is_mapping_registered(mapping)? {
+        Ok(Descriptor::Temporary(mapping.0))
+    } else {
+        Ok(Descriptor::Disposable)
+    }
+}
+
+pub fn write_mapping(mapping: MappingFile, file: BorrowedFd, bytes: &[u8], offset: u64) -> CallResult<usize> {
+    let byte_count = rustix::io::pwrite(file, bytes, offset)?;
+    get_server().record_mapping_bytes(mapping, file, offset, &bytes[..byte_count])?;
+    Ok(byte_count)
+}
+
+/// Logs nothing for a file that a checkpoint has removed since its creation.
+pub fn log_mapping(mapping: MappingFile, descriptor: RawFd) -> Result<()> {
     log_change(|slot_log| {
         let absolute_path = std::fs::read_link(format!("/proc/self/fd/{descriptor}"))?;
-        let path = format!("{MAPPING_PREFIX}{}", absolute_path.file_name().unwrap_or_default().display());
-        slot_log.encode_mapping(&path, Some(&std::fs::read(&path)?))
+        let path = format!("{MAPPING_DIRECTORY}/{}", absolute_path.file_name().unwrap_or_default().display());
+        let contents = read_file_if_present(&path)?.unwrap_or_default();
+        let is_registered = get_server().verify_mapping(mapping, &contents)?;
+        if is_registered { slot_log.encode_mapping(&path, Some(&contents)) } else { Ok(Vec::new()) }
     })
 }
 
@@ -92,12 +125,12 @@ pub fn log_mapping(descriptor: RawFd) -> Result<()> {
 /// would remove every snapshot and mapping. The first listing outside recovery can still belong to a restartpoint.
 pub fn should_hide_directory(path: &str) -> bool {
     static WAS_LISTED_AS_PRIMARY: [(&str, AtomicBool); 2] =
-        [("pg_logical/snapshots", AtomicBool::new(false)), ("pg_logical/mappings", AtomicBool::new(false))];
+        [("pg_logical/snapshots", AtomicBool::new(false)), (MAPPING_DIRECTORY, AtomicBool::new(false))];
     let entry = WAS_LISTED_AS_PRIMARY.iter().find(|(directory, _)| *directory == path);
     entry.is_some_and(|(_, was_listed)| !was_listed.swap(!is_in_recovery(), Relaxed))
 }
 
 /// Prepares for an `unlink`.
 pub fn log_removal(path: &str) -> Result<()> {
-    if path.starts_with(MAPPING_PREFIX) { log_change(|slot_log| slot_log.encode_mapping(path, None)) } else { Ok(()) }
+    MappingFile::parse(path).map_or(Ok(()), |_| log_change(|slot_log| slot_log.encode_mapping(path, None)))
 }
