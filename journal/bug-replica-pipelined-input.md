@@ -20,5 +20,6 @@ ordinary read on a lagging replica for 10 s. If the `Bind` then has another text
 **Tests.** `pipelined_read_at_receive_buffer_boundary_is_fresh`, `pipelined_read_behind_slow_preparation_is_fresh`,
 `read_ends_although_replay_stops_during_its_parse`, `slow_parse_beside_blocked_replay_precedes_no_stale_read`.
 
-**Open.** The rest of a `Bind` of over 8 kB still waits in `recv`, where that deadlock ends the connection with 40001:
-`statement_with_long_parameter_survives_consecutive_locks`.
+**A long `Bind`.** A model-run test found that the rest of a `Bind` of over 8 kB still waited in `recv`, where that deadlock ended the connection with 40001.
+Once the wait before the `Bind` has been given up, `recv` now skips its own until that message is complete. Its first byte has passed a wait, and the read index
+stays expired, so later messages in the same bytes wait like any received input. The test is `statement_with_long_parameter_survives_consecutive_locks`.

@@ -7,7 +7,7 @@ reached the slot's consumer, and in `pg_internal.init` it removed a catalog colu
 
 **Fix.** Temporary and spill files have one for each block (`compute-shared/src/local_files/byte_files.rs`). The checksum is
 linear, so logical decoding's small appends read nothing back. `pg_internal.init` gets one at its rename, and counts as missing if
-it differs. The files of `pg_dynshmem`, which are mapped memory, and of `pg_logical/mappings` still have none.
+it differs. `pg_dynshmem` and `pg_logical/mappings` were [fixed later](bug-unchecked-mappings-and-shared-memory.md).
 
 **Cost.** A checksum for each transfer, and a read of the whole block for each small read. Each login reads the two cache files
 twice. Not benchmarked.

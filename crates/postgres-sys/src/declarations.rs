@@ -238,6 +238,7 @@ declare_postgres_interface! {
         LWLOCK_PADDED_SIZE: usize;
         LW_EXCLUSIVE: LWLockMode;
         LW_SHARED: LWLockMode;
+        LW_WS_NOT_WAITING: u8;
         LargeObjectMetadataRelationId: Oid;
         LargeObjectRelationId: Oid;
         MAIN_FORKNUM: ForkNumber;
@@ -279,6 +280,7 @@ declare_postgres_interface! {
         PG_WAIT_IO: u32;
         PG_WAIT_IPC: u32;
         PG_WAIT_LOCK: u32;
+        PG_WAIT_LWLOCK: u32;
         PROCESS_UTILITY_SUBCOMMAND: ProcessUtilityContext;
         PROCOID: c_int;
         PROC_AFFECTS_ALL_HORIZONS: u8;
@@ -402,6 +404,7 @@ declare_postgres_interface! {
         COMPACT_ATTRIBUTES_OFFSET = "offsetof(TupleDescData, compact_attrs)";
         COMPACT_ATTRIBUTE_SIZE = "sizeof(CompactAttribute)";
         CONSTANT_STRING_OFFSET = "offsetof(A_Const, val.sval.sval)";
+        COMMIT_TIMESTAMP_BUFFER_TRANCHE = "LWTRANCHE_COMMITTS_BUFFER";
         CONTEXT_CALLBACK_SIZE = "sizeof(MemoryContextCallback)";
         CURRENT_POSITION_OFFSET = "offsetof(BTScanOpaqueData, currPos)";
         ERROR_SAVE_CONTEXT_SIZE = "sizeof(ErrorSaveContext)";
@@ -425,6 +428,11 @@ declare_postgres_interface! {
         LOCK_OWNERS_OFFSET = "offsetof(LOCALLOCK, lockOwners) + offsetof(LOCALLOCKOWNER, owner)";
         NEXT_XID_OFFSET = "offsetof(TransamVariablesData, nextXid)";
         NONDEFAULT_LINK_OFFSET = "offsetof(struct config_generic, nondef_link)";
+        LWLOCK_LINK_OFFSET = "offsetof(PGPROC, lwWaitLink.next)";
+        LWLOCK_QUEUE_OFFSET = "offsetof(LWLock, waiters.head)";
+        LWLOCK_STATE_OFFSET = "offsetof(LWLock, state)";
+        MULTIXACT_MEMBER_BUFFER_TRANCHE = "LWTRANCHE_MULTIXACTMEMBER_BUFFER";
+        MULTIXACT_OFFSET_BUFFER_TRANCHE = "LWTRANCHE_MULTIXACTOFFSET_BUFFER";
         NOTIFY_QUEUE_LOCK_INDEX = "(LWLockPadded *) NotifyQueueLock - MainLWLockArray";
         PLAN_LINK_OFFSET = "offsetof(CachedPlanSource, node)";
         PORTAL_AT_END_OFFSET = "offsetof(PortalData, atEnd)";
@@ -486,6 +494,7 @@ declare_postgres_interface! {
         VISIBILITY_METHOD_OFFSET = "offsetof(TableAmRoutine, tuple_satisfies_snapshot)";
         WORKER_LIBRARY_OFFSET = "offsetof(BackgroundWorker, bgw_library_name)";
         WORKER_NAME_OFFSET = "offsetof(BackgroundWorker, bgw_name)";
+        XACT_BUFFER_TRANCHE = "LWTRANCHE_XACT_BUFFER";
         XID_GEN_LOCK_INDEX = "(LWLockPadded *) XidGenLock - MainLWLockArray";
         XMAX_OFFSET = "offsetof(HeapTupleHeaderData, t_choice.t_heap.t_xmax)";
         XMIN_OFFSET = "offsetof(HeapTupleHeaderData, t_choice.t_heap.t_xmin)";
@@ -568,7 +577,7 @@ declare_postgres_interface! {
         LOCALLOCK {}
         LOCALLOCKTAG { mode: c_int }
         LOCKTAG { locktag_field1: u32, locktag_field2: u32, locktag_type: u8, locktag_lockmethodid: u8 }
-        LWLock {}
+        LWLock { tranche: uint16 }
         LWLockPadded {}
         Latch {}
         List { length: c_int, elements: *mut ListCell }
@@ -583,8 +592,9 @@ declare_postgres_interface! {
         ObjectAccessPostCreate { is_internal: bool }
         PGPROC {
             waitLSN: XLogRecPtr, syncRepState: c_int, xmin: TransactionId, pgxactoff: c_int, statusFlags: u8,
-            recoveryConflictPending: bool, wait_event_info: u32
+            recoveryConflictPending: bool, wait_event_info: u32, lwWaiting: u8, sem: *mut PGSemaphoreData
         }
+        PGSemaphoreData {}
         PQcommMethods { flush: FlushMethod, putmessage: PutMessageMethod }
         PROC_HDR { statusFlags: *mut u8, allProcs: *mut PGPROC }
         ParallelIndexScanDescData {}
@@ -691,6 +701,7 @@ declare_postgres_interface! {
         fn GucShowHook() -> *const c_char;
         fn GucStringAssignHook(value: *const c_char, extra: *mut c_void);
         fn GucStringCheckHook(value: *mut *mut c_char, extra: *mut *mut c_void, source: GucSource) -> bool;
+        fn LWLockCallback(lock: *mut LWLock, mode: LWLockMode, argument: *mut c_void);
         fn MemoryContextCallbackFunction(argument: *mut c_void);
         fn PGFunction(call: *mut FunctionCallInfoBaseData) -> Datum;
         fn ParserSetupHook(state: *mut ParseState, argument: *mut c_void);
@@ -897,6 +908,7 @@ declare_postgres_interface! {
         fn GetRedoRecPtr() -> XLogRecPtr;
         fn GetRunningTransactionData() -> *mut RunningTransactionsData;
         fn GetRunningTransactionLocks(count: *mut c_int) -> *mut xl_standby_lock;
+        fn ForEachLWLockHeldByMe(callback: LWLockCallback, argument: *mut c_void);
         fn GetNamedLWLockTranche(name: *const c_char) -> *mut LWLockPadded;
         fn GetSessionUserId() -> Oid;
         fn GetSysCacheOid(cache: c_int, column: AttrNumber, key1: Datum, key2: Datum, key3: Datum, key4: Datum) -> Oid;

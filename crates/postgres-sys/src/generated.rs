@@ -186,6 +186,7 @@ pub const LOG_SERVER_ONLY: c_int = 16;
 pub const LWLOCK_PADDED_SIZE: usize = 128;
 pub const LW_EXCLUSIVE: LWLockMode = 0;
 pub const LW_SHARED: LWLockMode = 1;
+pub const LW_WS_NOT_WAITING: u8 = 0;
 pub const LargeObjectMetadataRelationId: Oid = 2995;
 pub const LargeObjectRelationId: Oid = 2613;
 pub const MAIN_FORKNUM: ForkNumber = 0;
@@ -227,6 +228,7 @@ pub const PG_SASL_EXCHANGE_SUCCESS: c_int = 1;
 pub const PG_WAIT_IO: u32 = 167772160;
 pub const PG_WAIT_IPC: u32 = 134217728;
 pub const PG_WAIT_LOCK: u32 = 50331648;
+pub const PG_WAIT_LWLOCK: u32 = 16777216;
 pub const PROCESS_UTILITY_SUBCOMMAND: ProcessUtilityContext = 3;
 pub const PROCOID: c_int = 47;
 pub const PROC_AFFECTS_ALL_HORIZONS: u8 = 32;
@@ -347,6 +349,7 @@ pub const CLASS_FILE_NUMBER_OFFSET: usize = 88;
 pub const COMPACT_ATTRIBUTES_OFFSET: usize = 24;
 pub const COMPACT_ATTRIBUTE_SIZE: usize = 16;
 pub const CONSTANT_STRING_OFFSET: usize = 16;
+pub const COMMIT_TIMESTAMP_BUFFER_TRANCHE: usize = 55;
 pub const CONTEXT_CALLBACK_SIZE: usize = 24;
 pub const CURRENT_POSITION_OFFSET: usize = 88;
 pub const ERROR_SAVE_CONTEXT_SIZE: usize = 16;
@@ -370,6 +373,11 @@ pub const LOCK_COUNT_OFFSET: usize = 40;
 pub const LOCK_OWNERS_OFFSET: usize = 56;
 pub const NEXT_XID_OFFSET: usize = 8;
 pub const NONDEFAULT_LINK_OFFSET: usize = 88;
+pub const LWLOCK_LINK_OFFSET: usize = 92;
+pub const LWLOCK_QUEUE_OFFSET: usize = 8;
+pub const LWLOCK_STATE_OFFSET: usize = 4;
+pub const MULTIXACT_MEMBER_BUFFER_TRANCHE: usize = 58;
+pub const MULTIXACT_OFFSET_BUFFER_TRANCHE: usize = 57;
 pub const NOTIFY_QUEUE_LOCK_INDEX: usize = 27;
 pub const PLAN_LINK_OFFSET: usize = 176;
 pub const PORTAL_AT_END_OFFSET: usize = 193;
@@ -431,6 +439,7 @@ pub const TUPLE_UPDATE_METHOD_OFFSET: usize = 200;
 pub const VISIBILITY_METHOD_OFFSET: usize = 144;
 pub const WORKER_LIBRARY_OFFSET: usize = 204;
 pub const WORKER_NAME_OFFSET: usize = 0;
+pub const XACT_BUFFER_TRANCHE: usize = 54;
 pub const XID_GEN_LOCK_INDEX: usize = 3;
 pub const XMAX_OFFSET: usize = 4;
 pub const XMIN_OFFSET: usize = 0;
@@ -664,6 +673,10 @@ impl LOCKTAG {
     pub const locktag_lockmethodid: Field<Self, u8> = Field::new(15);
 }
 
+impl LWLock {
+    pub const tranche: Field<Self, uint16> = Field::new(0);
+}
+
 impl List {
     pub const length: Field<Self, c_int> = Field::new(4);
     pub const elements: Field<Self, *mut ListCell> = Field::new(16);
@@ -700,6 +713,8 @@ impl PGPROC {
     pub const statusFlags: Field<Self, u8> = Field::new(148);
     pub const recoveryConflictPending: Field<Self, bool> = Field::new(89);
     pub const wait_event_info: Field<Self, u32> = Field::new(712);
+    pub const lwWaiting: Field<Self, u8> = Field::new(90);
+    pub const sem: Field<Self, *mut PGSemaphoreData> = Field::new(24);
 }
 
 impl PQcommMethods {

@@ -47,6 +47,8 @@ fn translate_type(rust_type: &str) -> String {
         "BufferAccessStrategyData" => "struct BufferAccessStrategyData",
         "ResourceOwnerData" => "struct ResourceOwnerData",
         "FunctionCallback" => "__typeof__(((PLpgSQL_plugin *) 0)->func_beg)",
+        "PGSemaphoreData" => "struct PGSemaphoreData",
+        "LWLockCallback" => "__typeof__(void (*)(LWLock *, LWLockMode, void *))",
         "RedoMethod" => "__typeof__(RmgrTable[0].rm_redo)",
         "FlushMethod" => "__typeof__(PqCommMethods->flush)",
         "PutMessageMethod" => "__typeof__(PqCommMethods->putmessage)",

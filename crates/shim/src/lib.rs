@@ -84,6 +84,7 @@ mod server;
 mod session_state;
 mod setval;
 mod slots;
+mod slru_waits;
 mod snapshot_calls;
 mod socket_creation;
 mod socket_loan;

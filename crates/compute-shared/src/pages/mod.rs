@@ -21,6 +21,7 @@ mod local_state;
 mod readahead;
 mod reader;
 mod retry;
+mod slru_locks;
 mod spill;
 mod staging;
 #[cfg(test)]
@@ -102,6 +103,7 @@ pub(crate) struct PageState {
     truncation_count: AtomicU64,
     spill: spill::SpillState,
     counters: ReadCounters,
+    slru_locks: slru_locks::SlruLocks,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -8,7 +8,7 @@ use std::sync::OnceLock;
 
 use branchline_compute_shared::{AUTO_CONFIGURATION_PATH, CONFIGURATION_PATHS, append_checksum, strip_checksum};
 use branchline_compute_shared::{
-    Backend, FileClass, FileError, LocalFile, MappingFile, SizeKey, classify_new_file, load_slru_file,
+    FileClass, FileError, LocalFile, MappingFile, SizeKey, classify_new_file, load_slru_file,
 };
 use branchline_page_protocol::{encode_file_change, parse_slru_path};
 use branchline_postgres_format::{DatabaseDirectory, RelationPath};
@@ -119,8 +119,7 @@ pub fn open_file(path: DataPath, flags: OFlags, mode: Mode) -> CallResult<OwnedF
         return open_file(DataPath { original: &original, relative: &original.to_string_lossy() }, flags, mode);
     }
     if let Some((slru, number)) = parse_slru_path(path.relative) {
-        // An error in a critical section, such as a commit's status update, would stop the server.
-        let is_cancelled = || read_global!(CritSectionCount) == 0 && CurrentProcess.is_cancelled();
+        let is_cancelled = crate::slru_waits::poll_load;
         load_slru_file(get_server(), slru, number, is_cancelled, |segment| {
             use_page_reader(|reader| reader.read_slru_segment(segment, is_cancelled))
         })?;

@@ -41,6 +41,8 @@ thread_local! {
     static ADMISSION_TIME: Cell<Option<Instant>> = const { Cell::new(None) };
     /// A top-level statement has ended since the last wait.
     static HAS_FINISHED_STATEMENT: Cell<bool> = const { Cell::new(false) };
+    /// The read index is too old for the next `Bind`, unless that continues the statement with this text.
+    pub static BINDABLE_TEXT_HASH: Cell<Option<u64>> = const { Cell::new(None) };
 }
 
 /// Runs after a client's startup packet, before any catalog is read. Cancel requests and probes have ended by then.
@@ -65,7 +67,10 @@ pub fn admit_input(socket: c_int, byte_count: u64, has_loan: bool) {
     }
     super::indexes::request_invalidations();
     let admitted_count = ADMITTED_BYTE_COUNT.take();
-    if has_loan {
+    if BINDABLE_TEXT_HASH.get().is_some() {
+        // This is the rest of a `Bind` that could not wait. Any further messages wait as received input.
+        expire_read_index();
+    } else if has_loan {
         hold_back_input();
     } else if byte_count <= admitted_count && !needs_read_index() {
         ADMITTED_BYTE_COUNT.set(admitted_count - byte_count);

@@ -19,8 +19,8 @@ use std::sync::OnceLock;
 use branchline_types::Result;
 
 use super::admission::{
-    admit_buffered_request, expire_read_index, has_expired_read_index, needs_read_index, record_statement_end,
-    renew_read_index, try_renew_read_index,
+    BINDABLE_TEXT_HASH, admit_buffered_request, expire_read_index, has_expired_read_index, needs_read_index,
+    record_statement_end, renew_read_index, try_renew_read_index,
 };
 use super::received_input::{count_received_bytes, peek_message};
 use super::simple_expressions::has_reading_expression;
@@ -66,8 +66,6 @@ thread_local! {
     static HAS_LATER_TEXT: Cell<Option<(*const c_char, bool)>> = const { Cell::new(None) };
     /// The current request uses the extended protocol.
     static HAS_BOUND_PORTAL: Cell<bool> = const { Cell::new(false) };
-    /// The read index is too old for the next `Bind`, unless that continues the statement with this text.
-    static BINDABLE_TEXT_HASH: Cell<Option<u64>> = const { Cell::new(None) };
 }
 
 /// Runs in a replica's postmaster.
