@@ -167,14 +167,15 @@ impl TimelineClaims {
         let writer = find_last_writer(&branch, end_lsn);
         let build_claim = |record: &EndpointRecord| Claim {
             endpoint: record.name.clone(),
-            endpoint_version: record.version,
+            // A gateway can learn of a move before this cache does.
+            endpoint_version: record.version + u64::from(record.branch != self.branch),
             timeline,
             writer,
         };
         let mut records = endpoints.list_records(&database);
         records.retain(|record| record.branch == self.branch || record.name == endpoint);
         let claims = Vec::from_iter(records.iter().map(|record| build_claim(record)));
-        for claim in claims.iter().cloned() {
+        for claim in claims.clone() {
             let mut tasks = self.tasks.lock();
             let entry = tasks.entry(claim.clone());
             entry.or_insert_with(|| start_update(metadata, database, move |record| claim.add_to_record(record)));
