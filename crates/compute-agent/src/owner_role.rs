@@ -9,7 +9,7 @@ use std::time::Duration;
 use branchline_metadata::records::{BranchRecord, TokenGrantRecord, TokenLogins};
 use branchline_rpc::calls::agent::{BRANCH_OWNER_ROLE, CreateOwnerRole, SetRoleLogin};
 use branchline_rpc::isolate_panic;
-use branchline_types::{BranchId, Error, Result, ResultExt, Secret, Timestamp};
+use branchline_types::{BranchId, Error, ErrorKind, Result, ResultExt, Secret, Timestamp};
 use rustix::process::Signal;
 use tokio::sync::MutexGuard;
 use tokio::time::{sleep, timeout};
@@ -103,7 +103,7 @@ pub async fn create_owner_role(records: &Records, server: &Server, call: CreateO
         return Ok(());
     }
     // A delayed call must not replace the login of a later token.
-    if !is_grant_valid(records, grant_id, false).await {
+    if !is_grant_valid(records, grant_id, false).await? {
         return Err(Error::refused(format!("the token of branch {branch} is deleted or has expired")));
     }
     if login.is_some_and(|previous_id| previous_id != grant_id) {
@@ -182,7 +182,7 @@ async fn replace_credentials(records: &Records, record: &BranchRecord, admin: &A
         let mut statements = vec!["BEGIN".to_owned(), build_shared_removal(admin), build_password_removal(admin)];
         let mut valid_grant_id = None;
         if let Some(TokenLogins { grant_id, password_id, owner_verifier, role_verifiers }) = &record.token_logins
-            && is_grant_valid(records, *grant_id, true).await
+            && is_grant_valid(records, *grant_id, true).await?
         {
             let comment = format_login_comment(branch, *grant_id, password_id);
             statements.push(build_owner_creation(&session, owner_verifier, &comment).await?);
@@ -219,16 +219,20 @@ async fn read_marker(admin: &AdminSessions) -> Result<Option<LoginMarker>> {
     Ok(admin.get_role_comment(MARKER_ROLE_OID).await?.as_deref().and_then(LoginMarker::parse))
 }
 
-/// The cache can lack a new token, and keep a deleted one. It decides alone if etcd does not answer.
-async fn is_grant_valid(records: &Records, grant_id: u64, should_read_etcd: bool) -> bool {
+/// The cache can lack a new token, and keep a deleted one. It decides alone if etcd does not answer. An undecodable
+/// record is an error, because a revocation cannot be undone.
+async fn is_grant_valid(records: &Records, grant_id: u64, should_read_etcd: bool) -> Result<bool> {
     let key = grant_id.to_string();
     let mut expiry = records.token_grants.get_record(&key).map(|grant| grant.expires_at);
-    if (should_read_etcd || expiry.is_none())
-        && let Ok(Ok(grant)) = timeout(GRANT_READ_TIMEOUT, records.metadata.get_record::<TokenGrantRecord>(&key)).await
-    {
-        expiry = grant.map(|grant| grant.expires_at);
+    if should_read_etcd || expiry.is_none() {
+        match timeout(GRANT_READ_TIMEOUT, records.metadata.get_record::<TokenGrantRecord>(&key)).await {
+            Ok(Ok(grant)) => expiry = grant.map(|grant| grant.expires_at),
+            Ok(Err(error)) if error.kind == ErrorKind::Corruption && expiry.is_none() => return Err(error),
+            _ if expiry.is_none() => records.token_grants.require_complete(&key)?,
+            _ => {}
+        }
     }
-    expiry.is_some_and(|expiry| expiry.is_none_or(|time| Timestamp::now() < time))
+    Ok(expiry.is_some_and(|expiry| expiry.is_none_or(|time| Timestamp::now() < time)))
 }
 
 /// Ends the clients' sessions that exist now, apart from the administrator's. A login in progress has no role yet.
@@ -292,7 +296,7 @@ pub async fn revoke_stale_login(
 ) -> Result<()> {
     let mut login = lock_login(records, branch, server).await?;
     let Some(grant_id) = *login else { return Ok(()) };
-    if is_grant_valid(records, grant_id, should_read_etcd).await {
+    if is_grant_valid(records, grant_id, should_read_etcd).await? {
         return Ok(());
     }
     if let Err(error) = revoke_login(branch, &server.admin).await {
@@ -313,7 +317,7 @@ pub async fn wait_for_stale_login(records: &Records, branch: BranchId, server: &
         }
         match grant_id {
             Some(None) => return std::future::pending().await,
-            Some(Some(grant_id)) if !is_grant_valid(records, grant_id, false).await => return,
+            Some(Some(grant_id)) if is_grant_valid(records, grant_id, false).await == Ok(false) => return,
             _ => tokio::time::sleep(GRANT_POLL_INTERVAL).await,
         }
     }
@@ -336,7 +340,7 @@ async fn prepare_logins(records: &Records, branch: BranchId, admin: &AdminSessio
     let marker = read_marker(admin).await?;
     let has_stale_login = match marker {
         Some(LoginMarker { branch: marked_branch, grant_id }) if marked_branch == branch => match grant_id {
-            Some(id) if !is_grant_valid(records, id, true).await => true,
+            Some(id) if !is_grant_valid(records, id, true).await? => true,
             _ => return Ok(grant_id),
         },
         _ if record.owner.is_some() => return replace_credentials(records, &record, admin).await,
