@@ -41,7 +41,8 @@ fn describe_prepared_transactions(state: &WriteState) -> Option<String> {
 fn check_prepared_transactions(state: &WriteState) -> Result<()> {
     let Some(description) = describe_prepared_transactions(state) else { return Ok(()) };
     Err(Error::refused(format!(
-        "moving the endpoint would strand {description}; commit them or roll them back first, or pass --force"
+        "moving the endpoint would strand {description}; commit them or roll them back first, with their coordinator \
+         paused if it keeps preparing more, or pass --force"
     )))
 }
 
