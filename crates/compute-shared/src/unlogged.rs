@@ -37,6 +37,8 @@ pub struct UnloggedState {
     lsn_bound: AtomicLsn,
     is_holding_commits: AtomicU32,
     hold_change: Notifier,
+    /// The running vacuums of unlogged relations.
+    vacuum_count: AtomicU32,
 }
 
 impl UnloggedState {
@@ -88,6 +90,24 @@ impl UnloggedState {
     pub fn set_commit_hold(&self, is_holding: bool) {
         self.is_holding_commits.store(is_holding.into(), SeqCst);
         self.hold_change.notify_all();
+    }
+
+    /// Returns false, and counts nothing, during the hold. Whoever sets the hold then either is seen, or sees this vacuum.
+    pub fn try_begin_vacuum(&self) -> bool {
+        self.vacuum_count.fetch_add(1, SeqCst);
+        let is_held = self.has_commit_hold();
+        if is_held {
+            self.finish_vacuum();
+        }
+        !is_held
+    }
+
+    pub fn finish_vacuum(&self) {
+        self.vacuum_count.fetch_sub(1, SeqCst);
+    }
+
+    pub fn has_running_vacuum(&self) -> bool {
+        self.vacuum_count.load(SeqCst) != 0
     }
 
     pub fn has_commit_hold(&self) -> bool {

@@ -98,6 +98,7 @@ pub fn handle_transaction_event(event: sys::XactEvent) {
 pub fn finish_transaction(is_committed: bool) {
     let passed_check_at = PASSED_CHECK_AT.take();
     without_xid::clear_state();
+    crate::unlogged::finish_vacuum();
     early_release::finish_transaction(is_committed);
     pipeline::finish_transaction();
     if is_committed && let Some(start_time) = passed_check_at {

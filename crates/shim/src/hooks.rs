@@ -73,6 +73,7 @@ pub fn install_hooks() -> Result<()> {
         index_prefetch::install_hooks()?;
         bulk_writes::install_hooks()?;
         crate::branch_password::install_hooks()?;
+        crate::unlogged::install_hooks()?;
         pipeline::configure_mode();
         early_release::install_hooks()?;
         token_confinement::read_owner_role();

@@ -2,24 +2,32 @@
 
 #![allow(unsafe_code)]
 
-use std::sync::atomic::AtomicU64;
-use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicU64};
 
 use branchline_compute_shared::Backend;
 use branchline_types::{Error, Lsn, Result};
 
+use crate::admission::is_reading_session_state;
 use crate::agent_slots::is_agent_session;
 use crate::backend::CurrentProcess;
 use crate::errors::{SERIALIZATION_FAILURE, raise_error};
+use crate::interception::{Call, Interception, define_interceptions, intercept_method};
 use crate::postgres::{has_transaction_id, iterate_buffers, read_global, sys};
 use crate::route::is_gateway_connection;
-use crate::server::get_server;
-use crate::without_xid::was_writable;
+use crate::server::{find_server, get_server};
+use crate::without_xid::{has_writes, was_writable};
 
 /// An idle server needs two passes. A busy one never has a clean pass, and the agent copies what was written.
 const MAX_FLUSH_PASS_COUNT: usize = 3;
 /// Far more changes of GiST pages than a server can make from the start of a flush until its pages are sent.
 const MAX_LSNS_PER_ROUND: u64 = 1 << 36;
+
+static VACUUM_METHOD: &[Interception] = define_interceptions!(run_vacuum => [heap_vacuum_rel]);
+/// In `TableAmRoutine`, only `relation_copy_data` and `relation_copy_for_cluster` are between the two.
+const VACUUM_METHOD_OFFSET: usize = sys::RELATION_TRUNCATE_METHOD_OFFSET + 3 * size_of::<usize>();
+/// This process counts among the running vacuums.
+static IS_VACUUMING: AtomicBool = AtomicBool::new(false);
 
 /// `RelFileLocator`, which the declarations cannot pass by value.
 #[repr(C)]
@@ -28,6 +36,41 @@ struct RelationLocator([sys::Oid; 3]);
 unsafe extern "C" {
     fn ReadRecentBuffer(relation: RelationLocator, fork: sys::ForkNumber, block: sys::BlockNumber, buffer: i32)
     -> bool;
+}
+
+pub fn install_hooks() -> Result<()> {
+    // SAFETY: the table is a constant, and has a function at the offset.
+    unsafe {
+        let address = sys::GetHeapamTableAmRoutine().expose_provenance() + VACUUM_METHOD_OFFSET;
+        Ok(intercept_method(address, &VACUUM_METHOD[0])?)
+    }
+}
+
+/// A vacuum updates `relfrozenxid` in place, which needs no commit. After the final copy, that would reach the replacement
+/// without the frozen and pruned pages.
+fn run_vacuum(call: Call) -> usize {
+    let relation = std::ptr::with_exposed_provenance_mut(call.arguments[0]);
+    // SAFETY: the first argument is an open relation, and a transaction is open.
+    let is_unlogged = unsafe { sys::get_rel_persistence(sys::RelationData::rd_id.read_value(relation)) } as u8 == b'u';
+    if let Some(server) = find_server().filter(|_| is_unlogged) {
+        while !server.get_unlogged_state().try_begin_vacuum() {
+            if !server.wait_for_end_of_commit_hold(|| CurrentProcess.is_cancelled() || server.is_released()) {
+                let message = "cannot vacuum an unlogged table: the server is being replaced";
+                raise_error(sys::ERROR, SERIALIZATION_FAILURE, message.to_owned());
+            }
+        }
+        IS_VACUUMING.store(true, Relaxed);
+    }
+    let result = call.run_original();
+    finish_vacuum();
+    result
+}
+
+/// Also runs at the end of each transaction, because an error skips the rest of `run_vacuum`.
+pub fn finish_vacuum() {
+    if IS_VACUUMING.load(Relaxed) && IS_VACUUMING.swap(false, Relaxed) {
+        get_server().get_unlogged_state().finish_vacuum();
+    }
 }
 
 pub fn flush_buffers() {
@@ -89,11 +132,18 @@ pub fn wait_for_copy() {
     {
         return;
     }
-    // An unlogged sequence advances without an XID. A gateway holds its own clients, and still reads their state.
-    let may_advance_sequence =
-        read_global!(MyBackendType) == sys::B_BACKEND && !is_gateway_connection() && was_writable();
-    if (has_transaction_id() || may_advance_sequence)
-        && !get_server().wait_for_end_of_commit_hold(|| CurrentProcess.is_cancelled())
+    // An unlogged sequence advances without an XID. A gateway holds its own clients unless it is unreachable, and still reads
+    // their state. Its readers can outlast the release, which the hold does too.
+    let is_gateway_without_xid = !has_transaction_id() && is_gateway_connection();
+    let must_wait = match is_gateway_without_xid {
+        true => !is_reading_session_state() && has_writes(),
+        false => has_transaction_id() || (read_global!(MyBackendType) == sys::B_BACKEND && was_writable()),
+    };
+    let is_left_to_release = || is_gateway_without_xid && get_server().is_released();
+    // After the release, the next check of the commit refuses any write.
+    if must_wait
+        && !get_server().wait_for_end_of_commit_hold(|| CurrentProcess.is_cancelled() || is_left_to_release())
+        && !is_left_to_release()
     {
         raise_error(sys::ERROR, SERIALIZATION_FAILURE, "cannot commit: the server is being replaced".to_owned());
     }

@@ -2,9 +2,10 @@
 //!
 //! A round flushes the unlogged relations' buffers, and sends each page whose checksum differs from the one last sent.
 //! Rounds run beside the workload until they stop shrinking. The last one runs in the pause, before the log is released,
-//! so its failure loses nothing. It leaves the replacement with files for which three things hold:
+//! so its failure loses nothing. It leaves the replacement with files for which four things hold:
 //!
 //! - They contain the changes of every transaction that ever commits on this server, because later commits are held.
+//! - They contain the changes of every vacuum whose `relfrozenxid` is in the log, because later vacuums are held.
 //! - They are the state of one moment, so each index matches its table.
 //! - The log covers every XID and multixact in them. The replacement would otherwise reuse the XID of a transaction
 //!   that wrote no WAL and did not commit, and its rows would appear.
@@ -230,9 +231,10 @@ impl UnloggedCopy<'_> {
             let mut round_count = 0;
             while self.has_files().await? {
                 round_count += 1;
+                let had_vacuum = shared.get_unlogged_state().has_running_vacuum();
                 self.execute_statements(FLUSH_UNLOGGED_SQL).await?;
                 let (page_count, ()) = tokio::try_join!(self.send_round(), self.log_next_xid())?;
-                if shared.get_unlogged_state().is_flushed() {
+                if !had_vacuum && shared.get_unlogged_state().is_flushed() {
                     tracing::info!(page_count, round_count, time = ?start_time.elapsed(), "copied the last unlogged pages");
                     break;
                 }

@@ -1,0 +1,81 @@
+"""Changes of unlogged relations that need no XID, during a swap."""
+
+import collections
+import itertools
+import time
+
+from reproductions.harness import assert_equal, define_case, require_condition, run_query, wait_until
+from reproductions.support.databases import wait_for_query
+from reproductions.support.network import drop_packets, enter_network_namespace
+
+LIST_DAMAGE = "SELECT min(msg), count(*) FROM verify_heapam('events') HAVING count(*) > 0"
+
+
+def iterate_swaps(cluster, max_count):
+    """Yield each successful swap. It starts none after a minute, unless all have failed."""
+    deadline, results = time.time() + 60, []
+    while len(results) < max_count and (time.time() < deadline or all(result.exit_code for result in results)):
+        results.append(cluster.run_command("swap", "shop", "--timeout", "30s"))
+        if results[-1].exit_code == 0:
+            yield results[-1].value["swap"]
+    require_condition(any(result.exit_code == 0 for result in results), f"no swap succeeded: {results[-1]}")
+
+
+def has_crashed(cluster):
+    return any(event["kind"] in ("restart", "failover") for event in cluster.require_command("events"))
+
+
+def disconnect_gateway(context, cluster):
+    """No node reaches the control port of gateway-1, so no swap holds its clients. The control omits this."""
+    if context.should_inject_fault:
+        context.enter_context(drop_packets(f"tcp dport {cluster.nodes['gateway-1']['control_port']}"))
+        is_unreachable = wait_until(lambda: not cluster.get_registered_nodes()["gateway-1"]["reachable"], 60)
+        require_condition(is_unreachable, "gateway-1 is reachable")
+
+
+@define_case(timeout_seconds=300)
+def check_vacuum_during_swap_does_not_damage_unlogged_table(context):
+    """Trigger: like autovacuum, a client of an unreachable gateway vacuums in the pause. Control: it is reachable."""
+    context.enter_context(enter_network_namespace())
+    cluster = context.start_cluster("--compute-agents", 2, "--gateways", 2, "--link-delay", "10ms")
+    cluster.create_database("shop")
+    uri, reachable_uri = (cluster.get_uri("shop", "writes", name) for name in ("gateway-1", "gateway-2"))
+    run_query(uri, "CREATE EXTENSION amcheck; CREATE UNLOGGED TABLE events (id int)")
+    delays = itertools.cycle([0.02, 0.04, 0.06])
+
+    def insert_and_freeze(connection):
+        connection.execute("INSERT INTO events VALUES (1)")
+        time.sleep(next(delays))
+        connection.execute("VACUUM (FREEZE) events")
+
+    context.start_clients(uri, [insert_and_freeze], 0)
+    disconnect_gateway(context, cluster)
+    swap_count = 0
+    for swap_count, _ in enumerate(iterate_swaps(cluster, 6), 1):
+        assert_equal(f"damage after {swap_count=}", wait_for_query(reachable_uri, LIST_DAMAGE, 60), [])
+    return f"{swap_count=}"
+
+
+@define_case(timeout_seconds=300)
+def check_unlogged_sequence_repeats_no_value_after_swap_with_unreachable_gateway(context):
+    """Trigger: no node reaches the control port of a gateway whose clients call nextval. Control: it is reachable."""
+    context.enter_context(enter_network_namespace())
+    cluster = context.start_cluster("--compute-agents", 2, "--gateways", 2)
+    cluster.create_database("shop")
+    uri, values = cluster.get_uri("shop", "writes", "gateway-1"), []
+    run_query(uri, "CREATE UNLOGGED SEQUENCE numbers")
+
+    def take_value(connection):
+        values.append(connection.execute("SELECT nextval('numbers')").fetchone()[0])
+
+    context.start_clients(uri, [take_value] * 2, 0.004)
+    disconnect_gateway(context, cluster)
+    swap_count = 0
+    for swap_count, swap in enumerate(iterate_swaps(cluster, 4), 1):
+        time.sleep(1)
+        counts = collections.Counter(list(values))
+        if counts[1] > 1 and (swap["restart_reason"] or has_crashed(cluster)):
+            # As after any crash, the unlogged sequence has started again.
+            break
+        assert_equal(f"repeated values after {swap_count=}", [value for value in counts if counts[value] > 1], [])
+    return f"{swap_count=} value_count={len(values)}"
