@@ -8,6 +8,8 @@
 
 **Fix.** `metadata restore` marks the copies of maskings and of `branch diff` as deleted.
 
+The branches of a reversal or a `diff` were [added later](bug-job-branches-outlive-metadata-restore.md).
+
 **Cost.** None.
 
 **Tests.** `production_recovers_from_bucket_after_loss_during_masking`.

@@ -103,8 +103,8 @@ impl MetadataSnapshot {
         update_records(&mut backup, &mut unknown_records, ArchivingRecord::skip_lost_timelines);
         // An operation can have failed after the backup, and must not act once its command has reported that.
         let operation_prefix = format!("{KEY_ROOT}{}/", branchline_metadata::records::OPERATIONS_TABLE);
+        delete_temporary_branches(&mut backup, &operation_prefix);
         backup.entries.retain(|key, _| !key.starts_with(&operation_prefix));
-        delete_temporary_branches(&mut backup);
         // Controllers register again. Those that never return would prevent the verification of each node's bucket.
         let node_prefix = format_key::<NodeRecord>(&());
         backup.entries.retain(|key, value| {

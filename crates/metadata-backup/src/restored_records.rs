@@ -6,6 +6,9 @@ use branchline_types::{Lsn, Timestamp};
 
 use crate::format::{Backup, StoredValue};
 
+/// A job's branches are named `job-ID-NUMBER`, where the ID is this many characters of its operation's key.
+const JOB_ID_LENGTH: usize = 16;
+
 impl Backup {
     /// Omits the records that this release cannot decode.
     fn list_records<R: Record>(&self) -> Vec<R> {
@@ -31,11 +34,29 @@ impl Backup {
     }
 }
 
+/// A user's branch can have such a name too, so the backup must have the job's operation.
+fn is_job_snapshot(backup: &Backup, branch: &BranchRecord, operation_prefix: &str) -> bool {
+    let Some((job, _)) = branch.name.strip_prefix("job-").and_then(|suffix| suffix.rsplit_once('-')) else {
+        return false;
+    };
+    let job_prefix = format!("{operation_prefix}{}/{job}", branch.id.get_database());
+    job.len() == JOB_ID_LENGTH
+        && branch.expires_at.is_some()
+        && branch.owner.is_none()
+        && !branch.is_protected
+        && backup.entries.iter().any(|(key, value)| key.starts_with(&job_prefix) && value.is_some())
+        && backup.list_records::<EndpointRecord>().iter().all(|endpoint| endpoint.branch != branch.id)
+}
+
 /// The restore ends all operations. Their branches without a name would prevent a recovery of their parents' logs, and no
-/// command can delete them.
-pub fn delete_temporary_branches(backup: &mut Backup) {
-    for branch in backup.list_records::<BranchRecord>() {
-        if branch.deleted_at.is_none() && branch.is_temporary_copy() {
+/// command can delete them. Those of jobs would keep their servers until their TTL ends.
+pub fn delete_temporary_branches(backup: &mut Backup, operation_prefix: &str) {
+    for branch in backup.list_records::<BranchRecord>().into_iter().filter(|branch| branch.deleted_at.is_none()) {
+        let is_snapshot = is_job_snapshot(backup, &branch, operation_prefix);
+        if is_snapshot {
+            backup.entries.remove(&format_key::<BranchNameRecord>(&(branch.id.get_database(), branch.name.clone())));
+        }
+        if is_snapshot || branch.is_temporary_copy() {
             backup.entries.remove(&format_key::<ComputeRecord>(&branch.id));
             backup.put_record(&BranchRecord { deleted_at: Some(Timestamp::now()), ..branch });
         }
