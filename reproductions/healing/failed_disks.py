@@ -1,7 +1,10 @@
-"""Disks that fail every request with EIO while their nodes keep running. The cases need root and a loop device."""
+"""Disks that are full, or fail every request with EIO while their nodes run. The cases need root and a loop device."""
 
+import errno
 import fcntl
+import itertools
 import os
+import shutil
 import struct
 import subprocess
 import tempfile
@@ -49,6 +52,19 @@ def fail_disk(cluster, name):
     require_condition(has_fault, f"node={name} shows no disk fault after 20 s")
 
 
+def allocate_all_blocks(directory):
+    """Unlike writes, whose allocation ext4 delays, directories use up the last blocks."""
+    # Blocks that were freed become available with the next commit of the journal.
+    subprocess.run(["sync", "--file-system", directory], check=True)
+    subprocess.run(["fallocate", "--length", str(DISK_BYTES), directory / "filler"], check=False, capture_output=True)
+    for index in itertools.count():
+        try:
+            (directory / f"filler-{index}").mkdir()
+        except OSError as error:
+            require_condition(error.errno == errno.ENOSPC, f"mkdir failed with {error}")
+            return
+
+
 def start_cluster_on_ext4_disks(context, agent_count):
     enter_mount_namespace()
     cluster = context.start_cluster(*FAST_STORAGE_FLAGS, "--compute-agents", agent_count)
@@ -93,3 +109,26 @@ def check_reads_avoid_idle_replica_whose_disk_has_failed(context):
         run_query(uri, "SELECT pg_current_xact_id()")
     result = retry_query(cluster.get_uri("shop", "reports"), COUNT_ORDERS, RECOVERY_TIMEOUT_SECONDS)
     assert_equal(f"read within {RECOVERY_TIMEOUT_SECONDS} s of the disk failure of {host}", result, [(0,)])
+
+
+@define_case(timeout_seconds=180)
+def check_page_server_starts_on_full_disk_without_its_spool(context):
+    """The spool of the only page server is deleted while it is stopped.
+
+    Trigger: another program then takes all free blocks of its disk. Control: the disk has space.
+    """
+    enter_mount_namespace()
+    cluster = context.start_cluster(*FAST_STORAGE_FLAGS, "--page-servers", 1)
+    uri = cluster.create_database("shop")
+    run_query(uri, CREATE_PLAIN_ORDERS, format_insert(1))
+    mount_ext4_disk(context, cluster, "page-server-1")
+    directory = cluster.get_data_directory("page-server-1")
+    cluster.kill_node("page-server-1")
+    shutil.rmtree(directory / "cache/spool")
+    (directory / "cache/labels").unlink()  # Otherwise `run_command` deletes it, which frees blocks.
+    if context.should_inject_fault:
+        allocate_all_blocks(directory)
+    result = cluster.run_command("cluster", "start-node", "page-server-1")
+    assert_equal(f"exit code of start-node, with {result}", result.exit_code, 0)
+    cluster.require_command("branch", "create", "shop/test")
+    assert_equal("rows on a new server", retry_query(cluster.get_uri("shop/test"), COUNT_ORDERS, 60), [(1,)])

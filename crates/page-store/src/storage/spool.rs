@@ -35,16 +35,18 @@ pub(crate) struct SpooledObject {
 }
 
 impl Spool {
-    /// Deletes the files of earlier processes.
+    /// Deletes the files of earlier processes. A full disk must not prevent a start.
     pub fn create_spool(cache_directory: &Path, capacity_bytes: Option<u64>) -> Result<Arc<Self>> {
         let directory = cache_directory.join("spool");
-        let prepare_directory = || -> std::io::Result<_> {
-            fs::create_dir_all(&directory)?;
-            fs::remove_dir_all(&directory)?;
-            fs::create_dir(&directory)?;
-            Ok(rustix::fs::statvfs(&directory)?)
-        };
-        let file_system = prepare_directory().add_context(|| format!("cannot create {}", directory.display()))?;
+        for entry in fs::read_dir(&directory).into_iter().flatten().flatten() {
+            if let Err(error) = fs::remove_file(entry.path()) {
+                tracing::warn!(%error, path = %entry.path().display(), "cannot delete an old file of the spool");
+            }
+        }
+        // After a failure, `write_object` creates it.
+        fs::create_dir(&directory).ok();
+        let file_system = rustix::fs::statvfs(cache_directory).map_err(std::io::Error::from);
+        let file_system = file_system.add_context(|| format!("cannot read the size of {}", cache_directory.display()))?;
         let capacity_bytes =
             capacity_bytes.unwrap_or(file_system.f_blocks * file_system.f_frsize / FILE_SYSTEM_DIVISOR);
         Ok(Arc::new(Self { directory, capacity_bytes, object_ids: RwLock::default(), used_bytes: Gauge::default() }))
@@ -62,7 +64,8 @@ impl Spool {
         if used_bytes > self.capacity_bytes {
             return None;
         }
-        fs::write(self.get_path(name.id), bytes)
+        fs::create_dir_all(&self.directory)
+            .and_then(|()| fs::write(self.get_path(name.id), bytes))
             .inspect_err(
                 |error| tracing::warn!(%error, "cannot write to the spool; the flush waits for the object store"),
             )
