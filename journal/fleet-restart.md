@@ -32,6 +32,37 @@ The 240 databases took 13 GB of memory and 3 GB of disk. For 6 minutes, starts f
 server was moved about once a minute (1,742 moves for failed starts). The moves had almost ended after 8 minutes. The machine's load average then rose from about 200 to over 1,100,
 agents' etcd requests timed out, and the checks that the output shows got no response within their 30 s. So no commit is known to be lost or kept.
 
-The cause is not established. The store served only 66 of its 160 requests a second on average, which points to the four cores. The check itself adds load: it opens a
-new connection to each database every 30 s, and closes none that is still waiting. Even before the crash, the writers made only 167 commits in 20 s. The next step is that run with more cores, or
-with a check that closes its connections.
+The store served only 66 of its 160 requests a second on average, which pointed to the four cores.
+
+## Three causes, two of them fixed
+
+Three more restarts of one such cluster counted the store's requests by kind, and profiled the cores. It had 1,942 manifests and 8,049 runs. The store's proxy had
+its own process. The runs are not equal: each began with the state that the previous one left, the first used a release build, and in the later two one page server had
+lost its shards by starting 1.5 s after the controller.
+
+|Build|Most servers have a postmaster after|Load average then|Result|
+|---|---|---|---|
+|Unchanged|About 370 s|Up to 1,700|None of 240 answered in 614 s; stopped|
+|Bounded preloads and replica starts|About 300 s|Up to 1,490|None answered in 451 s; stopped|
+|Also slower polls|About 290 s|170 to 270, as without the run|All servers ran. **Only 11 answered in 900 s**|
+
+1. **Optional reads came first (fixed).** Each shard's manifest and run directories were read by its owner, by its preload and by its replica, all at once and in the queue of
+   clients' reads. That queue exceeded its timeout of 120 s, and 2,802 reads began again at its end. A node now selects layers for 8 shards and starts 16 replicas at a time,
+   after which fewer than 10 reads had timed out in 5 minutes.
+2. **Waiting used the CPU (fixed).** A read that waited for a page server polled its route every 10 ms. With about 1,300 warming threads and 1,000 backends waiting,
+   the polls of the warming threads alone took 30% of the cores. etcd requests and probes timed out, and the store's rate fell by half or more, which prolonged the waits. The interval now grows with the wait.
+3. **The store has too little left for reads (open).** In the last run, uploads and deletions of manifests took about 40% of its requests for minutes, in a limit of their
+   own beside that of reads. Probably each shard publishes one a minute while its WAL advances, which would be 96 requests a second for 1,920 shards. The page server without shards still
+   loaded 1,350 replicas, with a third of all reads. Pages arrived at 40 to 80 requests a second, for all databases in turn, so hardly any finished early.
+
+Starts are not limited while they wait for storage, and they were still moved: about 1,230 times after a failure, and 270 times because a loaded store failed their host's probes. The page
+servers' caches survive those moves. From 750 s on, another cluster shared the cores. After 900 s, the check went on with 24 clients, and a minute later the store lost its limit. When time
+ran out 2 minutes after that, 33 databases had returned their rows to it. **None of the databases that answered had lost a commit, and the others are not verified.**
+
+**Cost.** A page server with hundreds of secondary shards has their replicas some seconds later. A preload that waits can find its manifest replaced, and its layers then load
+on demand. A read that has waited for seconds notices a moved shard, or its server's end, up to 250 ms later.
+
+**Tests.** `restarted_page_servers_start_few_replicas_while_reads_stall`, and the Rust tests `preloads_of_many_shards_read_few_manifests_at_a_time` and
+`long_wait_for_a_reply_polls_less_and_less_often`.
+
+**Next.** Let a manifest that only advances its LSN wait while reads are queued, and compare hosts before a stalled start moves.

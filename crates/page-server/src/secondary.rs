@@ -12,6 +12,7 @@ use branchline_metadata::placement::{PageServer, list_page_servers};
 use branchline_metadata::records::{Shard, ShardMapRecord};
 use branchline_page_store::{LayerMirror, ManifestRegistry};
 use branchline_types::{BranchId, DatabaseId, ShardId};
+use futures::{StreamExt, stream};
 use tokio::sync::watch;
 use tokio::time::timeout;
 
@@ -22,6 +23,10 @@ use crate::shard::AttachedShard;
 
 const REFRESH_INTERVAL: Duration = Duration::from_secs(5);
 const HOT_CHUNK_INTERVAL: Duration = Duration::from_secs(30);
+/// A start reads as much as the owner's, and in the same queue. After a restart, the node's own shards must get most of the store.
+const MAX_CONCURRENT_REPLICA_STARTS: usize = 16;
+/// A slower start no longer delays the others.
+const REPLICA_START_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Each with the owner's manifest version from before its last complete refresh.
 type Mirrors = HashMap<(BranchId, ShardId), (LayerMirror, Option<u64>)>;
@@ -65,22 +70,28 @@ fn list_running_branches(node: &Node, database: DatabaseId) -> HashSet<BranchId>
     node.endpoints.list_records(&database).iter().map(|endpoint| endpoint.branch).filter(has_writer).collect()
 }
 
-fn refresh_replicas(node: &Arc<Node>, shards: &[(DatabaseId, Shard)]) {
+fn remove_obsolete_replicas(node: &Node, shards: &[(DatabaseId, Shard)]) {
     let shard_ids: HashSet<_> = shards.iter().map(|(database, shard)| (*database, shard.id)).collect();
     node.replicas.retain_shards(|replica: &AttachedShard| {
         let database = replica.registry.database;
         shard_ids.contains(&(database, replica.get_record().id))
             || node.shard_maps.get_record(&database).is_some_and(|map| replica.is_promoted_in(&map))
     });
-    for (database, shard) in shards {
-        for branch in list_running_branches(node, *database) {
-            let Some(replica) = node.replicas.open_replica(node, *database, shard) else { continue };
-            if replica.ingest.has_task(branch) {
-                continue;
-            }
-            // The next refresh repeats a failed attempt.
-            tokio::spawn(async move { timeout(REFRESH_INTERVAL, replica.follow_lineage(branch)).await.is_ok() });
+}
+
+/// The next refresh repeats a failed attempt.
+async fn start_replica(node: &Arc<Node>, database: DatabaseId, shard: Shard) {
+    for branch in list_running_branches(node, database) {
+        let Some(replica) = node.replicas.open_replica(node, database, &shard) else { continue };
+        if replica.ingest.has_task(branch) {
+            continue;
         }
+        let start_ingest = async {
+            if let Ok(branch) = replica.follow_lineage(branch).await {
+                branch.ingest_start.wait().await;
+            }
+        };
+        timeout(REPLICA_START_TIMEOUT, replica.lifetime.run_until_cancelled(start_ingest)).await.ok();
     }
 }
 
@@ -126,6 +137,7 @@ async fn refresh_mirrors(node: &Node, shards: Vec<(DatabaseId, Shard)>, mut prev
 
 pub async fn follow_secondary_shards(node: Arc<Node>) -> Infallible {
     let (sender, mut receiver) = watch::channel(Vec::new());
+    let (replica_sender, mut replica_receiver) = watch::channel(Vec::new());
     let list_shards = async {
         let mut secondaries = SecondaryShards::default();
         loop {
@@ -134,9 +146,18 @@ pub async fn follow_secondary_shards(node: Arc<Node>) -> Infallible {
             let refresh = tokio::task::spawn_blocking(move || secondaries.refresh_shards(&task_node));
             secondaries = refresh.await.unwrap_or_default();
             let shards = secondaries.list_shards();
-            refresh_replicas(&node, &shards);
+            remove_obsolete_replicas(&node, &shards);
+            replica_sender.send_replace(shards.clone());
             node.manifest_versions.fetch_versions(&node.context.rpc, node.log.get_nodes(), &shards).await;
             sender.send_replace(shards);
+        }
+    };
+    let start_replicas = async {
+        loop {
+            replica_receiver.changed().await.expect("this function owns the sender");
+            let shards = replica_receiver.borrow_and_update().clone();
+            let start = |(database, shard)| start_replica(&node, database, shard);
+            stream::iter(shards).for_each_concurrent(MAX_CONCURRENT_REPLICA_STARTS, start).await;
         }
     };
     // A download can take hours, and the replicas must not wait for it.
@@ -158,6 +179,7 @@ pub async fn follow_secondary_shards(node: Arc<Node>) -> Infallible {
     tokio::select! {
         never = mirror_hot_chunks => never,
         never = list_shards => never,
+        never = start_replicas => never,
         never = mirror_shards => never,
     }
 }

@@ -11,7 +11,7 @@ use branchline_page_store::Branch;
 use branchline_types::{BranchId, Error, ForkPoint, Lsn, Result, ShardFilter};
 use parking_lot::{Mutex, RwLock};
 use prometheus_client::metrics::gauge::Gauge;
-use tokio::sync::Notify;
+use tokio::sync::{Notify, SetOnce};
 use tokio_util::sync::CancellationToken;
 
 use crate::ingest::task::IngestTasks;
@@ -34,6 +34,8 @@ pub struct OpenBranch {
     pub repair_lock: tokio::sync::Mutex<()>,
     /// Ingest is waiting because the object store is behind.
     pub is_waiting_for_flush: AtomicBool,
+    /// Set once an ingest task has loaded its state.
+    pub ingest_start: SetOnce<()>,
 }
 
 impl OpenBranch {
@@ -167,7 +169,7 @@ impl AttachedShard {
         };
         let ancestry = record.ancestry.clone();
         let store = Box::pin(self.store.open_branch(id, &ancestry)).await?;
-        let (fetch_pace, log_change, writer_lock, repair_lock, is_waiting_for_flush) = Default::default();
+        let (fetch_pace, log_change, writer_lock, repair_lock, is_waiting_for_flush, ingest_start) = Default::default();
         let branch = Arc::new(OpenBranch {
             id,
             ancestry,
@@ -178,6 +180,7 @@ impl AttachedShard {
             writer_lock,
             repair_lock,
             is_waiting_for_flush,
+            ingest_start,
         });
         Ok(self.branches.write().entry(id).or_insert(branch).clone())
     }

@@ -15,6 +15,8 @@ use crate::{ManifestPointer, PageStore, ReadClass};
 const REQUEST_BYTES: u32 = 64 * CHUNK_BYTES;
 /// For all preloads of a node, which leaves bandwidth for the reads that clients wait for.
 pub(crate) const MAX_CONCURRENT_PRELOADS: usize = 16;
+/// For all shards of a node. Each selection reads a manifest and its directories, in the same queue as the reads that clients wait for.
+pub(crate) const MAX_CONCURRENT_LAYER_SELECTIONS: usize = 8;
 
 /// What was read for a branch's previous manifest, and is not read again for the next.
 #[derive(Default)]
@@ -73,6 +75,7 @@ impl PageStore {
         pointer: &ManifestPointer,
         max_bytes: u64,
     ) -> Result<(Vec<StoredObject>, u64)> {
+        let _permit = self.node.layer_selection_permits.acquire().await;
         let storage = &self.node.storage;
         let manifest = storage.read_manifest(branch, pointer, known.snapshot.clone()).await?;
         *known = KnownRuns { snapshot: manifest.snapshot, runs: RunSet::open_runs(branch, manifest.runs, &known.runs) };

@@ -13,7 +13,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use crate::config::MEGABYTE;
 use crate::format::section::Codec;
 use crate::memory_budget::MemoryBudget;
-use crate::preload::MAX_CONCURRENT_PRELOADS;
+use crate::preload::{MAX_CONCURRENT_LAYER_SELECTIONS, MAX_CONCURRENT_PRELOADS};
 use crate::rewrite::{CostSketch, Pacer};
 use crate::storage::Storage;
 use crate::{Config, ManifestRegistry, Materializer, Metrics, Shard, Tuning};
@@ -52,6 +52,7 @@ pub(crate) struct Node {
     pub upload_permits: Arc<Semaphore>,
     pub prefetch_permits: Arc<Semaphore>,
     pub preload_permits: Semaphore,
+    pub layer_selection_permits: Semaphore,
 }
 
 impl Node {
@@ -120,6 +121,7 @@ impl PageStore {
             upload_permits: Arc::new(Semaphore::new(MAX_UPLOAD_BYTES)),
             prefetch_permits: Arc::new(Semaphore::new(MAX_CONCURRENT_PREFETCHES)),
             preload_permits: Semaphore::new(MAX_CONCURRENT_PRELOADS),
+            layer_selection_permits: Semaphore::new(MAX_CONCURRENT_LAYER_SELECTIONS),
         };
         Ok(Self { node: Arc::new(node) })
     }

@@ -18,6 +18,10 @@ use crate::{Routing, SharedServer};
 const MAX_DEMAND_REQUEST_PAGES: usize = 64;
 /// A read that waits for a silent page server notices this soon that its shard has another address.
 const ROUTE_POLL_INTERVAL: Duration = Duration::from_millis(10);
+/// A longer wait polls less often, by this fraction of its duration. Slow storage can keep thousands of a host's threads waiting, and
+/// their polls must leave it the CPU that their reads need (journal/fleet-restart.md).
+const POLL_INTERVAL_DIVISOR: u32 = 10;
+const MAX_ROUTE_POLL_INTERVAL: Duration = Duration::from_millis(250);
 /// After this long without a reply, the connection may be half-open, and is replaced.
 const REPLY_TIMEOUT: Duration = Duration::from_secs(30);
 
@@ -93,6 +97,27 @@ pub(super) struct Fetcher<'a> {
 fn check_route(server: &SharedServer, key: &Key, address: &str) -> Result<()> {
     if server.get_routing()?.routes.get_address(key) != address {
         return Err(Error::unavailable("the shard has moved"));
+    }
+    Ok(())
+}
+
+/// Returns once a reply is buffered. After an error, the caller must discard `connection`.
+fn wait_for_reply(connection: &mut PageConnection, check_wait: impl Fn() -> Result<()>) -> Result<()> {
+    let (start_time, mut poll_interval) = (Instant::now(), ROUTE_POLL_INTERVAL);
+    while !connection.wait_for_reply()? {
+        check_wait()?;
+        let duration = start_time.elapsed();
+        if duration >= REPLY_TIMEOUT {
+            return Err(Error::unavailable(format!("no reply within {REPLY_TIMEOUT:?}")));
+        }
+        let next_interval = MAX_ROUTE_POLL_INTERVAL.min(duration / POLL_INTERVAL_DIVISOR);
+        if next_interval > poll_interval {
+            poll_interval = next_interval;
+            connection.get_socket().set_read_timeout(Some(poll_interval))?;
+        }
+    }
+    if poll_interval != ROUTE_POLL_INTERVAL {
+        connection.get_socket().set_read_timeout(Some(ROUTE_POLL_INTERVAL))?;
     }
     Ok(())
 }
@@ -238,7 +263,7 @@ impl<'a> Fetcher<'a> {
     }
 
     /// Receives the next reply on the connection on which `key` is pending, or else on the fullest one. `check_wait`
-    /// is called about every `ROUTE_POLL_INTERVAL` while no reply arrives, and its error ends the wait.
+    /// is called at least every `MAX_ROUTE_POLL_INTERVAL` while no reply arrives, and its error ends the wait.
     pub fn receive_reply(
         &mut self,
         key: &Key,
@@ -250,15 +275,8 @@ impl<'a> Fetcher<'a> {
         let link_index = self.pending_keys[&key];
         let Link { address, connection, requests } = &mut self.links[link_index];
         let connection = connection.as_mut().expect("a link with requests is connected");
-        let mut receive_pages = || {
-            let deadline = Instant::now() + REPLY_TIMEOUT;
-            while !connection.wait_for_reply()? {
-                check_wait()?;
-                check_route(self.server, &key, address)?;
-                if Instant::now() >= deadline {
-                    return Err(Error::unavailable(format!("no reply within {REPLY_TIMEOUT:?}")));
-                }
-            }
+        let mut receive_pages = || -> Result<()> {
+            wait_for_reply(connection, || check_wait().and_then(|()| check_route(self.server, &key, address)))?;
             let earlier_byte_count = connection.get_received_byte_count();
             connection.receive_reply(|valid_lsn, page| {
                 visit_page(&FetchedPage { key: &page.key, contents: page.contents, valid_lsn })

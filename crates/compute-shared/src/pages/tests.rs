@@ -364,6 +364,21 @@ fn blocked_read_follows_its_shard() {
 }
 
 #[test]
+fn long_wait_for_a_reply_polls_less_and_less_often() {
+    let server = start_with_pages(1);
+    set_faults(&server, vec![Fault::NeverReply]);
+    let mut fetcher = super::fetcher::Fetcher::new(&server, ReadClass::Demand);
+    fetcher.request_pages(&[(get_key(0), START_LSN)], 1, || Ok(())).unwrap();
+    let (start_time, poll_count) = (std::time::Instant::now(), std::cell::Cell::new(0));
+    let check_wait = || {
+        poll_count.set(poll_count.get() + 1);
+        if start_time.elapsed().as_secs() < 3 { Ok(()) } else { Err(Error::fenced("the wait has ended")) }
+    };
+    assert_eq!(fetcher.receive_reply(&get_key(0), check_wait, |_| {}).unwrap_err().kind, ErrorKind::Fenced);
+    assert!(poll_count.get() <= 60, "poll_count={} in 3 s", poll_count.get());
+}
+
+#[test]
 fn read_that_connects_to_a_paused_server_follows_its_shard() {
     let server = TestServer::start();
     let new_owner = MockPageServer::start();

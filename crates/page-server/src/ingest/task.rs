@@ -253,6 +253,7 @@ impl AttachedShard {
         let mut flush_trigger = FlushTrigger::default();
         // Production keeps its ingester, because loading one can need the object store.
         let mut ingester = Some(Box::new(self.load_ingester(&branch, first_lsn).await?));
+        branch.ingest_start.set(()).ok();
         let (mut start_lsn, mut ingester_lsn) = (first_lsn, first_lsn);
         let mut is_idle = false;
         loop {

@@ -46,7 +46,8 @@ impl Spool {
         // After a failure, `write_object` creates it.
         fs::create_dir(&directory).ok();
         let file_system = rustix::fs::statvfs(cache_directory).map_err(std::io::Error::from);
-        let file_system = file_system.add_context(|| format!("cannot read the size of {}", cache_directory.display()))?;
+        let file_system =
+            file_system.add_context(|| format!("cannot read the size of {}", cache_directory.display()))?;
         let capacity_bytes =
             capacity_bytes.unwrap_or(file_system.f_blocks * file_system.f_frsize / FILE_SYSTEM_DIVISOR);
         Ok(Arc::new(Self { directory, capacity_bytes, object_ids: RwLock::default(), used_bytes: Gauge::default() }))

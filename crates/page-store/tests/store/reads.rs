@@ -110,6 +110,23 @@ async fn cold_reads_take_one_round_after_a_preload_that_has_room_only_for_the_in
 }
 
 #[tokio::test]
+async fn preloads_of_many_shards_read_few_manifests_at_a_time() {
+    let (cluster, config) = (Cluster::default(), Config::default());
+    let (_node, root) = cluster.start_root(&config).await;
+    flush_blocks(&root, 0..10, Image, 100).await;
+    let pointer = cluster.registry.assign_shard(ShardId(0)).1.load_manifest(ROOT).await.unwrap().unwrap();
+    let (node, _root) = cluster.start_root(&config).await;
+    node.link.update_faults(|faults| faults.paused_operations = vec![Operation::Read]);
+    let earlier_read_count = node.store.get_metrics().object_reads.get();
+    let preloads = futures::future::try_join_all((0..25).map(|_| node.store.preload_layers(ROOT, &pointer, 1 << 20)));
+    let mut preloads = std::pin::pin!(tokio::task::unconstrained(preloads));
+    assert!(futures::FutureExt::now_or_never(&mut preloads).is_none());
+    assert_eq!(node.store.get_metrics().object_reads.get() - earlier_read_count, 8);
+    node.link.update_faults(|faults| faults.paused_operations.clear());
+    preloads.await.unwrap();
+}
+
+#[tokio::test]
 async fn a_cold_scan_is_read_ahead_in_proportion_to_its_length_and_without_superseded_versions() {
     let (cluster, config) = (Cluster::default(), Config::default());
     let (_node, root) = cluster.start_root(&config).await;
