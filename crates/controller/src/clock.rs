@@ -1,6 +1,7 @@
 //! The time according to the whole cluster, so that one wrong clock cannot move the retention window.
 
 use std::collections::{HashMap, HashSet};
+use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
 use branchline_metadata::records::NodeRecord;
@@ -27,6 +28,13 @@ impl Sample {
     fn estimate_clock(self, now: Instant) -> Timestamp {
         self.0 + (now - self.1)
     }
+}
+
+/// The nodes of one host share its clock, also if each has its default failure domain. A local cluster has only loopback
+/// addresses, and each of its nodes stands for a host.
+fn get_host(node: &NodeRecord) -> &str {
+    let is_loopback = node.control_address.parse::<SocketAddr>().is_ok_and(|address| address.ip().is_loopback());
+    node.control_address.rsplit_once(':').filter(|_| !is_loopback).map_or(&node.name.0, |(host, _)| host)
 }
 
 #[derive(Default)]
@@ -71,17 +79,18 @@ impl ClusterClock {
 
     /// Returns the slowest clock, for decisions that destroy data. It is ahead only if every clock that answers is.
     ///
-    /// Most of `nodes` must have answered recently, or else nodes in three failure domains.
+    /// Most of `nodes` must have answered recently, or else nodes on three hosts and in three failure domains.
     pub fn get_slowest_time<'a>(&self, nodes: impl Iterator<Item = &'a NodeRecord>) -> Result<Timestamp> {
         let samples = self.samples.lock();
         let now = Instant::now();
         let (answering_nodes, silent_nodes): (Vec<_>, Vec<_>) =
             nodes.partition(|node| samples.get(&node.name).is_some_and(|sample| sample.is_recent(now)));
         let domains: HashSet<_> = answering_nodes.iter().map(|node| &node.failure_domain).collect();
-        if answering_nodes.len() <= silent_nodes.len() && domains.len() < MIN_CLOCK_COUNT {
+        let hosts: HashSet<_> = answering_nodes.iter().map(|node| get_host(node)).collect();
+        if answering_nodes.len() <= silent_nodes.len() && domains.len().min(hosts.len()) < MIN_CLOCK_COUNT {
             let names: Vec<_> = silent_nodes.iter().take(MAX_NAMED_NODES).map(|node| node.name.to_string()).collect();
             return Err(Error::unavailable(format!(
-                "cleanup needs the clocks of most nodes, or of nodes in {MIN_CLOCK_COUNT} failure domains, but {} of {} \
+                "cleanup needs the clocks of most nodes, or of hosts in {MIN_CLOCK_COUNT} failure domains, but {} of {} \
                  nodes do not answer ({}); start them, or run `branchline node remove NAME` for those that are gone",
                 silent_nodes.len(),
                 silent_nodes.len() + answering_nodes.len(),
@@ -153,5 +162,18 @@ mod tests {
             "{message}"
         );
         clock.get_slowest_time(build_nodes(14, 3).iter()).unwrap();
+    }
+
+    #[test]
+    fn nodes_of_one_host_count_as_one_clock() {
+        let allows_cleanup = |hosts: [&str; 3]| {
+            let mut nodes = build_nodes(12, 12);
+            for (index, node) in nodes.iter_mut().enumerate() {
+                node.control_address = format!("{}:{}", hosts[index % 3], 7000 + index);
+            }
+            build_clock(&[Timestamp::now(); 3]).get_slowest_time(nodes.iter()).is_ok()
+        };
+        let host_lists = [["10.0.0.1"; 3], ["a", "a", "b"], ["a", "b", "[fd00::1]"], ["127.0.0.1"; 3]];
+        assert_eq!(host_lists.map(allows_cleanup), [false, false, true, true]);
     }
 }
