@@ -5,6 +5,7 @@ import contextlib
 import http.client
 import json
 import re
+import time
 import tomllib
 from urllib.request import urlopen
 
@@ -25,7 +26,12 @@ from reproductions.support.databases import (
     start_database,
     wait_for_query,
 )
-from reproductions.support.nodes import pause_processes_temporarily, start_extra_node, wait_until_unreachable
+from reproductions.support.nodes import (
+    crash_nodes,
+    pause_processes_temporarily,
+    start_extra_node,
+    wait_until_unreachable,
+)
 
 
 def call_etcd(cluster, path, request):
@@ -192,3 +198,23 @@ def check_unknown_field_in_a_shard_map_stops_no_page_server(context):
     assert_equal("rows of shop without the field", wait_for_query(uri, COUNT_ORDERS, 60), [(1000,)])
     shards = read_records(cluster, "shard-maps")[key]["shards"]
     assert_equal("shards with an old generation", [shard for shard in shards if shard in record["shards"]], [])
+
+
+@define_case(timeout_seconds=240)
+def check_undecodable_endpoint_keeps_its_servers(context):
+    """The controller restarts while the database has no connection. The idle timeout is 3 s.
+
+    Trigger: its `endpoints` records cannot be decoded. Control: they can.
+    """
+    cluster, _ = start_database(context, "--standbys", 1, settings={"controller.idle_timeout_seconds": 3})
+    cluster.require_command("endpoint", "create", "shop", "reports", "--replicas", 1, "--cache-size", "32MB")
+
+    def count_servers():
+        return len(read_records(cluster, "compute-statuses"))
+
+    require_condition(wait_until(lambda: count_servers() == 3, 60), "the standby or the replica is missing after 60 s")
+    for key in read_records(cluster, "endpoints") if context.should_inject_fault else []:
+        call_etcd(cluster, "kv/put", {"key": key, "value": b"{"})
+    crash_nodes(cluster, "controller")
+    time.sleep(20)
+    assert_true(wait_until(lambda: count_servers() == 3, 30), "a server has stopped after the controller's restart")

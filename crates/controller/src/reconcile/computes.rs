@@ -113,7 +113,8 @@ impl ComputeReconciler {
             self.move_limits.lock().record_healthy_server(branch, Instant::now());
         }
         let is_idle =
-            status.and_then(|status| status.idle_since).zip(idle_limit).is_some_and(|(since, limit)| since < limit);
+            status.and_then(|status| status.idle_since).zip(idle_limit).is_some_and(|(since, limit)| since < limit)
+                && super::has_complete_endpoints(&self.controller, branch);
 
         // An endpoint has moved to a branch whose server a connection had started.
         let needs_larger_cache = idle_limit.is_none()

@@ -183,3 +183,10 @@ impl<K: Clone + Debug + Eq + Hash + Send + 'static> StepRunner<K> {
         });
     }
 }
+
+/// An undecodable record is absent from its cache, and must not stop the servers of the endpoint that it describes.
+fn has_complete_endpoints(controller: &Controller, branch: branchline_types::BranchId) -> bool {
+    let database = branch.get_database();
+    controller.endpoints.require_complete(&database).is_ok()
+        && controller.replica_sets.require_complete(&database).is_ok()
+}

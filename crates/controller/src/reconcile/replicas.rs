@@ -108,7 +108,9 @@ impl ReplicaReconciler {
         let mut sets = controller.replica_sets.list_records(&branch.get_database());
         sets.retain(|set| controller.endpoints.get_record(&set.get_key()).is_some_and(|found| found.branch == branch));
         for replica in compute.iterate_replicas().filter(|replica| replica.retirement_deadline.is_none()) {
-            if !sets.iter().any(|set| set.endpoint == replica.endpoint) {
+            if !sets.iter().any(|set| set.endpoint == replica.endpoint)
+                && super::has_complete_endpoints(controller, branch)
+            {
                 self.retire_replica(&mut change, replica, "its endpoint left the branch");
             }
         }

@@ -70,7 +70,8 @@ impl StandbyReconciler {
     fn choose_change(&self, compute: &ComputeRecord) -> Option<StandbyChange> {
         let is_needed = self.needs_standby(compute.branch);
         let Some(standby) = compute.get_standby() else { return is_needed.then_some(StandbyChange::Move) };
-        if !is_needed || self.controller.nodes.get_record(&standby.node).is_none_or(|node| node.is_draining) {
+        let is_unneeded = !is_needed && super::has_complete_endpoints(&self.controller, compute.branch);
+        if is_unneeded || self.controller.nodes.get_record(&standby.node).is_none_or(|node| node.is_draining) {
             return Some(StandbyChange::Remove);
         }
         (self.fault_start_times.get(&standby.id)?.elapsed() > FAULT_TIMEOUT).then_some(StandbyChange::Move)
