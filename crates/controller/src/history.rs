@@ -199,15 +199,21 @@ fn locate_xid(branch: &BranchRecord, commit: &NotableCommit) -> LoggedXid {
 
 /// Returns the last log that the histories of `branch`, up to `head_lsn`, and of `other` share, and its last shared LSN.
 pub fn find_shared_end(branch: &BranchRecord, head_lsn: Lsn, other: &BranchRecord) -> Result<(BranchId, Lsn)> {
-    let list_logs = |record: &BranchRecord, end_lsn| -> Vec<(BranchId, Lsn)> {
-        std::iter::once((record.id, end_lsn))
-            .chain(record.ancestry.iter().map(|fork| (fork.branch, fork.position.lsn)))
-            .collect()
-    };
-    let other_logs: HashMap<_, _> = list_logs(other, Lsn::MAX).into_iter().collect();
-    let get_shared_end = |(log, lsn): (BranchId, Lsn)| Some((log, lsn.min(*other_logs.get(&log)?)));
-    let shared_end = list_logs(branch, head_lsn).into_iter().find_map(get_shared_end);
-    shared_end.ok_or_else(|| Error::internal(format!("{} and {} have no common ancestor", branch.id, other.id)))
+    find_shared_log(iterate_logs(branch, head_lsn), other)
+}
+
+fn iterate_logs(branch: &BranchRecord, end_lsn: Lsn) -> impl Iterator<Item = (BranchId, Lsn)> {
+    std::iter::once((branch.id, end_lsn)).chain(branch.ancestry.iter().map(|fork| (fork.branch, fork.position.lsn)))
+}
+
+/// Like [`find_shared_end`], for a history that is given by its logs and their ends, newest first.
+pub fn find_shared_log(
+    mut logs: impl Iterator<Item = (BranchId, Lsn)>,
+    other: &BranchRecord,
+) -> Result<(BranchId, Lsn)> {
+    let other_logs: HashMap<_, _> = iterate_logs(other, Lsn::MAX).collect();
+    let shared_end = logs.find_map(|(log, lsn)| Some((log, lsn.min(*other_logs.get(&log)?))));
+    shared_end.ok_or_else(|| Error::internal(format!("{} has no common ancestor with the other branch", other.id)))
 }
 
 /// Returns the number of commits that the history of `branch` has and that of `other` lacks.

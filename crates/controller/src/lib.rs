@@ -45,6 +45,7 @@ mod http;
 mod imports;
 mod job_cancellation;
 mod jobs;
+mod later_drops;
 mod limits;
 mod liveness;
 mod names;

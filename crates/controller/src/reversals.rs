@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use branchline_jobs::{JobKind, JobTask};
 use branchline_metadata::records::{BranchRecord, DatabaseRecord, LogRecord};
-use branchline_revert::{DiffTask, RevertReport, RevertTask, TransactionSet};
+use branchline_revert::{DiffTask, LaterDrops, RevertReport, RevertTask, TransactionSet};
 use branchline_rpc::calls::history::GetNextXid;
 use branchline_types::{BranchId, Error, ErrorKind, Lsn, Result, TableChange};
 use futures::{StreamExt, TryStreamExt, stream};
@@ -17,7 +17,7 @@ use crate::api::{
 use crate::controller::Controller;
 use crate::request::RequestId;
 use crate::sources::Production;
-use crate::{first_shard, history, jobs, reassigned_names, targets};
+use crate::{first_shard, history, jobs, later_drops, reassigned_names, targets};
 
 const MAX_XID_COUNT: usize = 10_000;
 const MAX_JOB_COUNT: usize = 16;
@@ -102,13 +102,13 @@ async fn select_transactions(
     Ok(Selection { branch, source, entries })
 }
 
-/// Returns a drop or a truncation. The WAL has no record of each row that those remove.
+/// Returns a drop or a truncation. The WAL has no record of each row that those remove. A `DROP TABLE IF EXISTS` without a table
+/// has dropped nothing.
 fn find_table_loss(selection: &Selection) -> Option<(&HistoryEntry, &HistoryChange)> {
     let is_loss = |action: &str| TableChange::is_destructive(action) && !TableChange::has_exact_count(action);
-    selection
-        .entries
-        .iter()
-        .find_map(|entry| Some((entry, entry.changes.iter().find(|change| is_loss(&change.action))?)))
+    selection.entries.iter().find_map(|entry| {
+        Some((entry, entry.changes.iter().find(|change| change.table.is_some() && is_loss(&change.action))?))
+    })
 }
 
 /// Returns a record boundary before `end_lsn` at which `xid` was not assigned yet.
@@ -227,6 +227,21 @@ fn describe_related_run(entry: &HistoryEntry) -> String {
     )
 }
 
+/// Returns nothing unless the selection is one drop.
+async fn find_later_drops(
+    controller: &Controller,
+    database: &DatabaseRecord,
+    selection: &Selection,
+) -> Result<LaterDrops> {
+    let Selection { branch, entries, .. } = selection;
+    if entries.len() > 1 || later_drops::iterate_dropped_tables(&entries[0]).next().is_none() {
+        return Ok(LaterDrops::default());
+    }
+    let target = targets::resolve_target(controller, database, branch, Target::Lsn(entries[0].lsn)).await?;
+    let drops = later_drops::list_drops(controller, database, branch, &target[0]).await?;
+    later_drops::describe_drops(controller, branch, &drops, &target, Some(entries[0].xid)).await
+}
+
 pub async fn revert_transactions(
     controller: &Controller,
     request: &RequestId,
@@ -245,7 +260,11 @@ pub async fn revert_transactions(
     let transactions = locate_transactions(controller, database, &selection).await?;
     let head_lsn = controller.log.get_head_without_restart(branch.id).await?.lsn;
     let kind = if find_table_loss(&selection).is_some() { JobKind::RevertTables } else { JobKind::Revert };
-    let task = build_task(kind, RevertTask { transactions, head_lsn, options: options.clone() });
+    let later_drops = Box::pin(find_later_drops(controller, database, &selection)).await?;
+    let truncations = selection.entries[0].changes.iter().filter(|change| change.action == "TRUNCATE");
+    let truncated_tables = truncations.filter_map(|change| change.table.clone()).collect();
+    let task = RevertTask { transactions, head_lsn, options: options.clone(), later_drops, truncated_tables };
+    let task = build_task(kind, task);
     let mut related_runs = Vec::new();
     if let Some(xid) = options.run {
         related_runs = Box::pin(history::list_related_runs(controller, database, source, xid)).await?;

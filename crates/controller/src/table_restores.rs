@@ -1,46 +1,43 @@
 //! Resolves the target of a `table restore`, and runs its job.
 
 use branchline_jobs::JobKind;
-use branchline_metadata::records::DatabaseRecord;
+use branchline_metadata::records::{BranchRecord, DatabaseRecord};
 use branchline_revert::{LaterPoint, TableRestoreTask};
 use branchline_types::{Lsn, Result};
 
-use crate::api::{HistoryQuery, RestoreTable, TableRestore, Target};
+use crate::api::{RestoreTable, TableRestore, Target};
 use crate::controller::Controller;
+use crate::later_drops::{describe_drops, iterate_dropped_tables, list_drops};
 use crate::request::RequestId;
 use crate::sources::ResolvedSource;
 use crate::{history, jobs, reversals, sources};
 
-const DROP_ACTION: &str = "DROP TABLE";
-
-/// Tells the job where the table can have been dropped after the target.
+/// Tells the job on `branch` where the table can have been dropped after the target.
 async fn add_later_drops(
     controller: &Controller,
     database: &DatabaseRecord,
     source: &ResolvedSource,
+    branch: &BranchRecord,
     task: &mut TableRestoreTask,
 ) -> Result<()> {
-    let head_lsn = controller.log.get_head_without_restart(source.branch.id).await?.lsn;
-    task.later_points.push(LaterPoint { lsn: head_lsn, drop_xid: None });
-    let since = source.ancestry[0].position.commit_time;
-    let mut query = HistoryQuery { since: Some(since), limit: Some(history::MAX_LIMIT), ..HistoryQuery::default() };
-    loop {
-        let page = Box::pin(history::search_history(controller, database, &source.branch, query.clone())).await?;
-        for entry in page.transactions.iter().filter(|entry| entry.lsn > task.lsn) {
-            let drops = Vec::from_iter(entry.changes.iter().filter(|change| change.action == DROP_ACTION));
-            if matches!(source.target, Target::BeforeXid(xid) if xid == entry.xid) {
-                task.tables_dropped_at_target.extend(drops.iter().filter_map(|change| change.table.clone()));
+    let target_xid = if let Target::BeforeXid(xid) = source.target { Some(xid) } else { None };
+    let mut drops = Vec::new();
+    if source.branch.deleted_at.is_none() {
+        let head_lsn = controller.log.get_head_without_restart(source.branch.id).await?.lsn;
+        task.later_points.push(LaterPoint { lsn: head_lsn, drop_xid: None });
+        drops = list_drops(controller, database, &source.branch, &source.ancestry[0]).await?;
+        for entry in &drops {
+            if target_xid == Some(entry.xid) {
+                task.tables_dropped_at_target.extend(iterate_dropped_tables(entry));
             }
-            if !drops.is_empty() {
-                task.later_points.push(LaterPoint { lsn: Lsn(entry.lsn.0 - 1), drop_xid: Some(entry.xid) });
-            }
+            task.later_points.push(LaterPoint { lsn: Lsn(entry.lsn.0 - 1), drop_xid: Some(entry.xid) });
         }
-        match page.continue_until.filter(|time| *time >= since && query.until.is_none_or(|until| *time < until)) {
-            Some(time) => query.until = Some(time),
-            None => break,
-        }
+        task.later_points.sort_by_key(|point| point.lsn);
     }
-    task.later_points.sort_by_key(|point| point.lsn);
+    if branch.id != source.branch.id {
+        drops = list_drops(controller, database, branch, &source.ancestry[0]).await?;
+    }
+    task.later_drops = describe_drops(controller, branch, &drops, &source.ancestry, target_xid).await?;
     Ok(())
 }
 
@@ -56,7 +53,8 @@ pub async fn restore_table(
     let branch = jobs::load_branch(controller, request, database, name).await?;
     let RestoreTable { table, copy_name, job_count, .. } = options.clone();
     let lsn = source.ancestry[0].position.lsn;
-    let (tables_dropped_at_target, later_points) = Default::default();
+    let (tables_dropped_at_target, later_points, later_drops) = Default::default();
+    let logs = source.ancestry.iter().map(|fork| (fork.branch, fork.position.lsn));
     let mut task = TableRestoreTask {
         lsn,
         table,
@@ -65,10 +63,10 @@ pub async fn restore_table(
         job_count,
         tables_dropped_at_target,
         later_points,
+        later_drops,
+        is_target_on_other_branch: history::find_shared_log(logs, &branch)? != (source.ancestry[0].branch, lsn),
     };
-    if source.branch.deleted_at.is_none() {
-        add_later_drops(controller, database, &source, &mut task).await?;
-    }
+    Box::pin(add_later_drops(controller, database, &source, &branch, &mut task)).await?;
     let task = reversals::build_task(JobKind::RestoreTable, task);
     let (report, _) = jobs::run_job(controller, request, database, source.branch.id, branch.id, task).await?;
     Ok(TableRestore { report, branch: branch.name })

@@ -42,6 +42,12 @@ pub struct RevertTask {
     /// The state that a dry run examines.
     pub head_lsn: Lsn,
     pub options: RevertTransactions,
+    /// Only for the reversal of a drop.
+    #[serde(default)]
+    pub later_drops: crate::LaterDrops,
+    /// The tables whose own `TRUNCATE` the first transaction's entry lists.
+    #[serde(default)]
+    pub truncated_tables: Vec<String>,
 }
 
 /// `POST /v1/databases/{database}/branches/{branch}/revert`. Exactly one of `xids` and `run` is required.

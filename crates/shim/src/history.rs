@@ -377,6 +377,10 @@ impl RowCounts {
 }
 
 fn iterate_row_counts() -> impl Iterator<Item = RowCounts> + Clone {
+    iterate_all_row_counts().filter(|counts| counts.get_total() > 0)
+}
+
+fn iterate_all_row_counts() -> impl Iterator<Item = RowCounts> + Clone {
     // SAFETY: the entries live until the transaction has ended.
     let read_counts = |entry: *mut _| unsafe {
         RowCounts {
@@ -385,7 +389,7 @@ fn iterate_row_counts() -> impl Iterator<Item = RowCounts> + Clone {
             deleted: sys::PgStat_TableXactStatus::tuples_deleted.read_value(entry),
         }
     };
-    iterate_written_tables().map(read_counts).filter(|counts| counts.get_total() > 0)
+    iterate_written_tables().map(read_counts)
 }
 
 #[derive(Clone, Copy)]
@@ -506,11 +510,16 @@ fn log_summary() {
         }
     }
     record_truncations();
+    // `DROP TABLE IF EXISTS` keeps its entry without a table only if it has dropped nothing.
+    lock_collector().changes.retain(|change| change.table.is_some() || change.action != "DROP TABLE");
     let has_ddl = !lock_collector().changes.is_empty();
     let has_uncounted_rows = custom_plans::has_uncounted_rows(iterate_row_counts());
-    let min_row_count = if last_batch::finish_transaction() || has_uncounted_rows { 1 } else { MIN_BATCH_ROW_COUNT };
+    let min_row_count =
+        if last_batch::has_repeated_statement() || has_uncounted_rows { 1 } else { MIN_BATCH_ROW_COUNT };
     let tables = sum_row_counts(min_row_count);
     let size = if has_uncounted_rows { ChangeSize::Notable } else { classify_row_counts(&tables, min_row_count) };
+    let is_full_batch = !matches!(classify_row_counts(&tables, MIN_BATCH_ROW_COUNT), ChangeSize::Ordinary);
+    last_batch::finish_transaction(is_full_batch || has_uncounted_rows);
     // Such a summary matches every table, and so also the hypertable.
     lock_collector().is_incomplete |= has_uncounted_rows;
     if !matches!(size, ChangeSize::Ordinary) {

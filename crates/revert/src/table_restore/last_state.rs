@@ -61,6 +61,10 @@ impl<'a> LastState<'a> {
         Ok(last_state)
     }
 
+    pub fn get_drop_xid(&self) -> Option<u64> {
+        self.point.drop_xid
+    }
+
     pub async fn add_issued_values(&self, plan: &mut Plan) -> SqlResult<()> {
         for later in load_sequences(&self.session, &plan.tables).await? {
             let Some(sequence) = plan.sequences.iter_mut().find(|sequence| sequence.oid == later.oid) else { continue };

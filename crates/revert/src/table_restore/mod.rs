@@ -9,6 +9,7 @@ mod comparison;
 mod copy;
 mod dependents;
 mod last_state;
+mod later_drops;
 mod loading;
 mod parents;
 mod plan;
@@ -32,6 +33,7 @@ use utoipa::ToSchema;
 use self::archive::Entry;
 use self::last_state::LastState;
 pub use self::last_state::LaterPoint;
+pub use self::later_drops::LaterDrops;
 use self::loading::Worker;
 use self::plan::Plan;
 pub use self::publication::mark_reverted_copies;
@@ -57,6 +59,11 @@ pub struct TableRestoreTask {
     /// In ascending order. It is empty if the history after the target is unknown.
     #[serde(default)]
     pub later_points: Vec<LaterPoint>,
+    #[serde(default)]
+    pub later_drops: LaterDrops,
+    /// The job's branch has forked before the target, so the two can have given one OID to different databases.
+    #[serde(default)]
+    pub is_target_on_other_branch: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
@@ -114,6 +121,15 @@ pub async fn run_table_restore(context: &JobContext, task: TableRestoreTask) -> 
     let build_error =
         || Error::not_found(format!("the PostgreSQL database {database_name} did not exist at the target"));
     let database = row.ok_or_else(build_error)?.get(0);
+    if task.is_target_on_other_branch {
+        let live_name = open_live_session(context, database).await?.database_name;
+        if live_name != database_name {
+            return Err(Error::refused(format!(
+                "the target is not in this branch's history, and the OID of its PostgreSQL database {database_name} belongs to \
+                 {live_name} here; copy the rows from a restored branch"
+            )));
+        }
+    }
     let session = Session::open_snapshot(&definitions, database).await?;
     let name = plan::parse_table_name(&session, &task.table, "public").await?;
     let root = plan::find_table(&session, &name).await?;
@@ -128,11 +144,16 @@ pub async fn run_table_restore(context: &JobContext, task: TableRestoreTask) -> 
     if copy_name.is_none() && !task.tables_dropped_at_target.contains(&name.join(".")) {
         last_state = LastState::find(context, database, root, &task.later_points).await?;
     }
-    let mut later_changes = None;
+    let mut later_changes = Vec::new();
+    let examined_xid = last_state.as_ref().and_then(LastState::get_drop_xid);
     if let Some(state) = last_state {
         state.add_issued_values(&mut plan).await?;
         context.report_progress("comparing the rows with those before the drop".into());
-        later_changes = state.compare_rows(&rows, database, &plan).await?;
+        later_changes.extend(state.compare_rows(&rows, database, &plan).await?);
+    }
+    if copy_name.is_none() {
+        let source = Session::open_snapshot(&rows, database).await?;
+        later_changes.extend(task.later_drops.add_issued_values(&source, database, examined_xid, &mut plan).await?);
     }
     let job_count = task.job_count.unwrap_or(DEFAULT_JOB_COUNT);
     let restorer = Restorer { context, database, plan: &plan, rows: &rows, job_count };
@@ -219,7 +240,7 @@ impl Restorer<'_> {
             Some(marker) => Ok(marker),
             None => self.build_tables(&session, request).await,
         };
-        staging.drop_schemas().await?;
+        staging.drop_schemas().await.map_err(|error| error.report_change("the copy had begun"))?;
         let marker = result?;
         context.report_progress("validating foreign keys and refreshing materialized views".into());
         let finish = async {

@@ -17,11 +17,13 @@ use crate::session::{Session, SqlError, SqlResult};
 
 /// Other writers queue behind a lock request for this long. It is below their default `deadlock_timeout`.
 const MAX_LOCK_TIMEOUT_MILLIS: u32 = 400;
-/// The superuser's default privileges would add grants to the new objects. No other transaction sees these changes.
+/// The superuser's default privileges would add grants to the new objects, and an owner's to its identity sequences, which it creates
+/// in a staging schema. No role has OID 0, and no schema has OID 1. No other transaction sees these changes.
 const HIDE_DEFAULT_PRIVILEGES: &str =
-    "UPDATE pg_default_acl SET defaclrole = 0 WHERE defaclrole = quote_ident(user)::regrole";
-const RESTORE_DEFAULT_PRIVILEGES: &str =
-    "UPDATE pg_default_acl SET defaclrole = quote_ident(user)::regrole WHERE defaclrole = 0";
+    "UPDATE pg_default_acl SET defaclrole = 0 WHERE defaclrole = quote_ident(user)::regrole;
+    UPDATE pg_default_acl SET defaclnamespace = 1 WHERE defaclnamespace = 0 AND defaclobjtype = 'S'";
+const RESTORE_DEFAULT_PRIVILEGES: &str = "UPDATE pg_default_acl SET defaclnamespace = 0 WHERE defaclnamespace = 1;
+    UPDATE pg_default_acl SET defaclrole = quote_ident(user)::regrole WHERE defaclrole = 0";
 /// Concurrent publications do not see each other's tables, so both would omit an object that needs a table of each.
 const LOCK_PUBLICATION: &str = "SELECT pg_advisory_xact_lock(hashtextextended('branchline table restore', 0))";
 

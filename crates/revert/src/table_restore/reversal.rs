@@ -12,7 +12,7 @@ use super::archive::Entry;
 use super::plan::{Plan, Table, dump_schema, load_tables};
 use super::publication::{Marker, run_transaction};
 use super::sequences::{Advances, list_reset_sequences, load_sequences};
-use super::truncation::{Layouts, insert_truncated_rows};
+use super::truncation::{Layouts, insert_truncated_rows, list_unsent_truncations};
 use super::{DEFAULT_JOB_COUNT, Restorer, open_live_session};
 use crate::catalog::{find_table, list_descendants, list_unlogged_tables, parse_name};
 use crate::reversal::revert_each_row;
@@ -147,12 +147,15 @@ pub async fn run_table_reversal(context: &JobContext, task: RevertTask) -> Resul
         drop((later, after));
         let definitions = context.open_snapshot(commit.record_start_lsn);
         let session = Session::open_snapshot(&definitions, database).await?;
-        let plan = Plan::build(context, definitions, session, &dropped, None).await?;
+        let mut plan = Plan::build(context, definitions, session, &dropped, None).await?;
         require_same_schema(&plan.remaining_entries, &later_schema)?;
         if let Some(object) = plan.altered_objects.first() {
             return Err(build_refusal(&format!("the drop also changed {object}")));
         }
-        Ok(reverter.build_report(&plan.tables, reverter.revert_drop(&plan).await?))
+        let warnings = task.later_drops.add_issued_values(&source, database, None, &mut plan).await?;
+        let mut report = reverter.build_report(&plan.tables, reverter.revert_drop(&plan).await?);
+        report.warnings.extend(warnings);
+        Ok(report)
     } else {
         remove_rebuilt_indexes(&source, &truncated, &mut later_schema).await?;
         require_same_schema(&dump_schema(context, &before, &source).await?, &later_schema)?;
@@ -165,7 +168,10 @@ pub async fn run_table_reversal(context: &JobContext, task: RevertTask) -> Resul
                 return Err(build_refusal(&format!("the transaction also rewrote {final_name}")));
             }
         }
-        Ok(reverter.revert_truncation(&later, &tables).await?)
+        let warnings = list_unsent_truncations(&later, &truncated, &task.truncated_tables).await?;
+        let mut report = reverter.revert_truncation(&later, &tables).await?;
+        report.warnings.extend(warnings);
+        Ok(report)
     }
 }
 

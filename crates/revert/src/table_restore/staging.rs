@@ -2,11 +2,13 @@
 
 use std::sync::Arc;
 
+use branchline_compute_shared::STAGING_SCHEMA_PREFIX;
 use branchline_jobs::JobContext;
 use branchline_postgres_format::Oid;
+use branchline_types::{Error, Result};
 use tokio_postgres::Client;
 
-use crate::session::{Session, SqlResult};
+use crate::session::{Session, SqlError, SqlResult};
 
 /// Drops the staging schemas of this session, and those whose session has ended. A job's statement continues after its future is
 /// dropped, so this ends the job sessions that still use those schemas.
@@ -25,7 +27,7 @@ END $$";
 
 /// Each attempt has its own, so the sessions of an earlier one cannot add rows to its tables.
 pub fn generate_schema_prefix() -> String {
-    format!("{}{:016x}_", branchline_compute_shared::STAGING_SCHEMA_PREFIX, rand::random::<u64>())
+    format!("{STAGING_SCHEMA_PREFIX}{:016x}_", rand::random::<u64>())
 }
 
 pub struct StagingGuard(Arc<Client>);
@@ -38,12 +40,19 @@ impl StagingGuard {
                 .await?;
         super::configure_target(&session).await?;
         let lock = format!("SELECT pg_advisory_lock(hashtextextended('{schema_prefix}', 0))");
-        session.execute_statements(&format!("{DROP_SCHEMAS}; {lock}")).await?;
-        Ok(Self(Arc::new(session.client)))
+        let guard = Self(Arc::new(session.client));
+        guard.drop_schemas().await?;
+        guard.0.batch_execute(&lock).await?;
+        Ok(guard)
     }
 
-    pub async fn drop_schemas(&self) -> SqlResult<()> {
-        Ok(self.0.batch_execute(DROP_SCHEMAS).await?)
+    pub async fn drop_schemas(&self) -> Result<()> {
+        self.0.batch_execute(DROP_SCHEMAS).await.map_err(|error| {
+            let mut error = Error::from(SqlError::from(error));
+            error.message =
+                format!("the schemas {STAGING_SCHEMA_PREFIX}* stay until the next table restore: {}", error.message);
+            error
+        })
     }
 }
 

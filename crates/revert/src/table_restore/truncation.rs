@@ -122,3 +122,21 @@ async fn sort_by_references(
     }
     Ok((order, has_cycle))
 }
+
+/// Returns a warning for each publication that sends the rows of `tables` again, although it did not send their truncation.
+/// One that publishes through a root sends only that root's own truncation, which `listed_names` then has.
+pub async fn list_unsent_truncations(
+    later: &Session,
+    tables: &[Oid],
+    listed_names: &[String],
+) -> SqlResult<Vec<String>> {
+    let query = "SELECT to_json(format('Publication %I did not send the truncation of %s, so its subscribers still have the rows \
+            that the reversal sends. Delete those there, or they are duplicated or stop the subscription.',
+            pubname, string_agg(leaf::regclass::text, ', ' ORDER BY leaf)))::text
+        FROM pg_publication, pg_get_publication_tables(pubname) published, unnest($1) leaf, pg_class c, pg_namespace n
+        WHERE pubinsert AND (c.oid, n.oid) = (published.relid, relnamespace)
+            AND (c.oid = leaf OR c.oid IN (SELECT pg_partition_ancestors(leaf)))
+            AND NOT (pubtruncate AND (c.oid = leaf OR nspname || '.' || relname = ANY ($2)))
+        GROUP BY pubname ORDER BY pubname";
+    later.query_json(query, &[(&tables, Type::OID_ARRAY), (&listed_names, Type::TEXT_ARRAY)]).await
+}

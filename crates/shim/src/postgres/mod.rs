@@ -105,11 +105,13 @@ pub fn get_library_name(path: &str) -> &str {
     path.rsplit('/').next().unwrap_or_default().trim_end_matches(".so")
 }
 
-/// Yields the statistics of each table that the committing transaction has written. They live until it has ended.
+/// Yields the statistics of each table that the current transaction or subtransaction has written, with its released
+/// subtransactions. They live until it has ended.
 pub fn iterate_written_tables() -> impl Iterator<Item = *mut sys::PgStat_TableXactStatus> + Clone {
-    // SAFETY: all subtransactions have ended, so the first level has every entry.
+    // SAFETY: a call with any other level than the current one would corrupt the stack.
     unsafe {
-        let first = sys::PgStat_SubXactStatus::first.read_value(sys::pgstat_get_xact_stack_level(1));
+        let level = sys::pgstat_get_xact_stack_level(sys::GetCurrentTransactionNestLevel());
+        let first = sys::PgStat_SubXactStatus::first.read_value(level);
         let get_next =
             |entry: &ptr::NonNull<_>| ptr::NonNull::new(sys::PgStat_TableXactStatus::next.read_value(entry.as_ptr()));
         std::iter::successors(ptr::NonNull::new(first), get_next).map(ptr::NonNull::as_ptr)

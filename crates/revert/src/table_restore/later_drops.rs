@@ -1,0 +1,72 @@
+//! Later drops of a restored table's name that its OID does not lead to: that of a rebuilt or an already restored table, or one on
+//! the branch that has got `writes` since the target. The sequences of that table have issued values too.
+
+use std::collections::BTreeMap;
+
+use branchline_postgres_format::Oid;
+use serde::{Deserialize, Serialize};
+use tokio_postgres::types::Type;
+
+use super::plan::Plan;
+use crate::session::{Session, SqlResult};
+
+/// For the sequences `$1`, each lost position that has their OID or their name's hash, and is not behind their own.
+const LIST_LOST_POSITIONS: &str = "SELECT json_build_array(seqrelid::int8, value)::text
+    FROM pg_sequence, pg_get_sequence_data(seqrelid), unnest($2, $3, $4) lost (oid, name_hash, value)
+    WHERE seqrelid = ANY ($1) AND (lost.oid = seqrelid OR name_hash = hashtextextended(seqrelid::regclass::text, 0))
+        AND sign(seqincrement) * (value::numeric - last_value) >= 0";
+
+/// What the job's branch has dropped after the target.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct LaterDrops {
+    /// The XID of each name's last drop, by PostgreSQL database, and by the name that `history` lists.
+    pub xids: BTreeMap<String, BTreeMap<String, u64>>,
+    /// The OID of a database, that of a sequence or zero, the hash of its name, and a position that it has lost.
+    pub lost_positions: Vec<(Oid, Oid, i64, i64)>,
+}
+
+impl LaterDrops {
+    /// Adds the lost positions to `plan`, and returns warnings, unless each table's last drop is `examined_xid`. `source` is a
+    /// session at the target.
+    pub async fn add_issued_values(
+        &self,
+        source: &Session,
+        database: Oid,
+        examined_xid: Option<u64>,
+        plan: &mut Plan,
+    ) -> SqlResult<Vec<String>> {
+        let Some(xids) = self.xids.get(&source.database_name) else { return Ok(Vec::new()) };
+        let query = "SELECT json_build_array(c.oid::regclass, nspname || '.' || relname)::text FROM pg_class c
+            JOIN pg_namespace n ON n.oid = relnamespace
+            WHERE c.oid = ANY ($1) AND NOT EXISTS (SELECT FROM pg_inherits WHERE inhrelid = c.oid AND inhparent = ANY ($1)) ORDER BY c.oid";
+        let tables = Vec::from_iter(plan.tables.iter().map(|table| table.oid));
+        let mut warnings = Vec::new();
+        for (name, listed_name) in source.query_json::<(String, String)>(query, &[(&tables, Type::OID_ARRAY)]).await? {
+            warnings.extend(xids.get(&listed_name).filter(|xid| Some(**xid) != examined_xid).map(|xid| {
+                format!(
+                    "Transaction {xid} dropped a later state of {name}, and the restored table lacks any changes until then. \
+                     To get that state, restore it with --before-xid {xid}."
+                )
+            }));
+        }
+        if warnings.is_empty() {
+            return Ok(warnings);
+        }
+        let positions = self.lost_positions.iter().filter(|position| position.0 == database);
+        let (oids, hashes, values): (Vec<_>, Vec<_>, Vec<_>) =
+            positions.map(|&(_, oid, hash, value)| (oid, hash, value)).collect();
+        let sequences = Vec::from_iter(plan.sequences.iter().map(|sequence| sequence.oid));
+        let parameters = [
+            (&sequences as _, Type::OID_ARRAY),
+            (&oids as _, Type::OID_ARRAY),
+            (&hashes as _, Type::INT8_ARRAY),
+            (&values as _, Type::INT8_ARRAY),
+        ];
+        let lost_positions: Vec<(Oid, i64)> = source.query_json(LIST_LOST_POSITIONS, &parameters).await?;
+        for sequence in &mut plan.sequences {
+            let own_positions = lost_positions.iter().filter(|(oid, _)| *oid == sequence.oid);
+            sequence.issued_values.extend(own_positions.map(|(_, value)| value));
+        }
+        Ok(warnings)
+    }
+}

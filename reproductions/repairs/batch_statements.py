@@ -1,0 +1,92 @@
+"""Scripts whose batches are no single UPDATE or DELETE."""
+
+from reproductions.harness import assert_equal, define_case
+from reproductions.repairs.tables import start_shop
+from reproductions.support.reversals import commit_mistake
+from reproductions.support.shop import CREATE_ORDERS
+
+DELETE_RANGE = "DELETE FROM orders WHERE id BETWEEN %s AND %s"
+
+
+def revert_script(context, run_batch):
+    """The last batch has 15 rows. The application's next transaction uses the same connection, and must stay."""
+    shop = start_shop(
+        context,
+        "CREATE TABLE orders (id int PRIMARY KEY, total int); INSERT INTO orders SELECT generate_series(1, 2016), 10",
+        "CREATE TABLE archived_orders (LIKE orders)",
+    )
+    connection = context.open_connection(shop.writes_uri, application_name="script")
+    for first_id in range(1, 2016, 100):
+        run_batch(connection, first_id, min(first_id + 99, 2015))
+    run_batch(connection, 2016, 2016)
+    xid = shop.find_oldest_xid("orders", "DELETE", "UPDATE")
+    report = shop.cluster.require_command("revert", "shop", "--run", xid, "--apply")
+    counts = shop.run_writes("SELECT count(*), max(id) FROM orders WHERE total = 10")
+    assert_equal(f"intact rows, with warnings={report['warnings']}", counts, [(2015, 2015)])
+
+
+def revert_statement(context, statement):
+    statement = statement if context.should_inject_fault else DELETE_RANGE
+    revert_script(context, lambda connection, *bounds: connection.execute(statement, bounds))
+
+
+@define_case(timeout_seconds=120)
+def check_reversal_of_run_includes_last_batch_of_with_clause(context):
+    revert_statement(context, f"WITH moved AS ({DELETE_RANGE} RETURNING *) INSERT INTO archived_orders TABLE moved")
+
+
+@define_case(timeout_seconds=120)
+def check_reversal_of_run_includes_last_batch_of_merge(context):
+    revert_statement(
+        context,
+        """MERGE INTO orders USING generate_series(%s::int, %s::int) ids (id) ON orders.id = ids.id
+        WHEN MATCHED THEN UPDATE SET total = 0""",
+    )
+
+
+@define_case(timeout_seconds=120)
+def check_reversal_of_run_includes_last_batch_of_upsert(context):
+    revert_statement(
+        context,
+        "INSERT INTO orders SELECT generate_series(%s::int, %s::int), 0 ON CONFLICT (id) DO UPDATE SET total = 0",
+    )
+
+
+@define_case(timeout_seconds=120)
+def check_reversal_of_run_includes_last_batch_of_single_row_statements(context):
+    """Trigger: each row has a statement and a savepoint, as from a driver's batch. Control: one statement."""
+
+    def run_batch(connection, first_id, last_id):
+        if not context.should_inject_fault:
+            connection.execute(DELETE_RANGE, (first_id, last_id))
+            return
+        with connection.transaction():
+            for order_id in range(first_id, last_id + 1):
+                with connection.transaction():
+                    connection.execute("INSERT INTO archived_orders VALUES (%s)", (order_id,))
+                    connection.execute("UPDATE orders SET total = 0 WHERE id = %s", (order_id,))
+
+    revert_script(context, run_batch)
+
+
+@define_case(timeout_seconds=120)
+def check_reversal_of_run_includes_batches_that_drop_an_absent_table(context):
+    revert_script(
+        context,
+        lambda connection, *bounds: connection.execute(
+            ("DROP TABLE IF EXISTS scratch; " if context.should_inject_fault else "") + DELETE_RANGE % bounds
+        ),
+    )
+
+
+@define_case(timeout_seconds=120)
+def check_update_after_drop_of_absent_table_is_reverted(context):
+    """Trigger: the transaction begins with DROP TABLE IF EXISTS of a table that does not exist. Control: it does not."""
+    shop = start_shop(context, CREATE_ORDERS)
+    shop.insert_orders(2000)
+    prefix = "DROP TABLE IF EXISTS scratch;" if context.should_inject_fault else ""
+    xid = commit_mistake(context, shop, f"{prefix} UPDATE orders SET total = 0")
+    for command in (["diff"], ["revert", "--apply"]):
+        result = shop.cluster.run_command(*command, "shop", "--xid", xid)
+        assert_equal(f"exit_code of {result}", result.exit_code, 0)
+    assert_equal("totals", shop.run_writes("SELECT DISTINCT total FROM orders"), [(10,)])
