@@ -8,7 +8,7 @@ and the drop, or a second restore as the first one's warning suggests. `revert` 
 **Cause.** The search for the table's last state followed one OID on the branch of the target.
 
 **Fix.** The controller also sends the last drop of each name on the job's branch, and the positions that its sequences have lost since. If that drop is not the
-examined one, each restored sequence continues after the positions of its OID or name, and a warning names the drop. Using those positions in
+examined one, each restored sequence continues after the positions of its OID or name, and after that of its column's sequence in a snapshot before the drop, which only the target's branch can give. A warning names the drop. Using those positions in
 every restore was rejected: a mistaken `setval` to the maximum, long corrected, would exhaust the sequence.
 
 The same review found that the job chose the live PostgreSQL database by OID, which two branches can give to different databases. It now refuses another name if its branch lacks the target.

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use branchline_metadata::records::{BranchRecord, DatabaseRecord};
 use branchline_revert::LaterDrops;
 use branchline_rpc::calls::history::ListSequenceRewinds;
-use branchline_types::{ForkPoint, Result, SequenceRewind};
+use branchline_types::{ForkPoint, Lsn, Result, SequenceRewind};
 
 use crate::api::{HistoryEntry, HistoryQuery};
 use crate::controller::Controller;
@@ -48,11 +48,15 @@ pub async fn describe_drops(
     drops: &[HistoryEntry],
     target: &[ForkPoint],
     target_xid: Option<u64>,
+    is_snapshot_source: bool,
 ) -> Result<LaterDrops> {
     let mut result = LaterDrops::default();
     for entry in drops.iter().filter(|entry| Some(entry.xid) != target_xid) {
         let xids = result.xids.entry(entry.database.clone().unwrap_or_default()).or_default();
-        xids.extend(iterate_dropped_tables(entry).map(|table| (table, entry.xid)));
+        xids.extend(
+            iterate_dropped_tables(entry)
+                .map(|table| (table, (entry.xid, is_snapshot_source.then_some(Lsn(entry.lsn.0 - 1))))),
+        );
     }
     if result.xids.is_empty() {
         return Ok(result);

@@ -239,7 +239,7 @@ async fn find_later_drops(
     }
     let target = targets::resolve_target(controller, database, branch, Target::Lsn(entries[0].lsn)).await?;
     let drops = later_drops::list_drops(controller, database, branch, &target[0]).await?;
-    later_drops::describe_drops(controller, branch, &drops, &target, Some(entries[0].xid)).await
+    later_drops::describe_drops(controller, branch, &drops, &target, Some(entries[0].xid), true).await
 }
 
 pub async fn revert_transactions(

@@ -37,7 +37,8 @@ async fn add_later_drops(
     if branch.id != source.branch.id {
         drops = list_drops(controller, database, branch, &source.ancestry[0]).await?;
     }
-    task.later_drops = describe_drops(controller, branch, &drops, &source.ancestry, target_xid).await?;
+    task.later_drops =
+        describe_drops(controller, branch, &drops, &source.ancestry, target_xid, branch.id == source.branch.id).await?;
     Ok(())
 }
 

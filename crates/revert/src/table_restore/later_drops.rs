@@ -3,7 +3,9 @@
 
 use std::collections::BTreeMap;
 
+use branchline_jobs::JobContext;
 use branchline_postgres_format::Oid;
+use branchline_types::Lsn;
 use serde::{Deserialize, Serialize};
 use tokio_postgres::types::Type;
 
@@ -16,11 +18,39 @@ const LIST_LOST_POSITIONS: &str = "SELECT json_build_array(seqrelid::int8, value
     WHERE seqrelid = ANY ($1) AND (lost.oid = seqrelid OR name_hash = hashtextextended(seqrelid::regclass::text, 0))
         AND sign(seqincrement) * (value::numeric - last_value) >= 0";
 
+/// Each sequence that a column of the table `$1` owns, with that column's name.
+const LIST_OWNED_SEQUENCES: &str =
+    "SELECT json_build_array(seqrelid::int8, attname, pg_sequence_last_value(seqrelid))::text
+    FROM pg_sequence JOIN pg_depend ON (classid, objid, refclassid) = ('pg_class'::regclass, seqrelid, classid)
+    JOIN pg_attribute ON (attrelid, attnum) = (refobjid, refobjsubid) WHERE attrelid = to_regclass($1)";
+
+/// Returns the positions of the sequences that table `name` owns at `lsn`, for those of the same columns in `source`.
+async fn load_column_positions(
+    context: &JobContext,
+    source: &Session,
+    database: Oid,
+    name: &str,
+    lsn: Lsn,
+) -> SqlResult<Vec<(Oid, i64)>> {
+    type Sequences = Vec<(Oid, String, Option<i64>)>;
+    let restored: Sequences = source.query_json(LIST_OWNED_SEQUENCES, &[(&name, Type::TEXT)]).await?;
+    if restored.is_empty() {
+        return Ok(Vec::new());
+    }
+    let snapshot = context.open_snapshot(lsn);
+    let session = Session::open_snapshot(&snapshot, database).await?;
+    let later: Sequences = session.query_json(LIST_OWNED_SEQUENCES, &[(&name, Type::TEXT)]).await?;
+    let find_position =
+        |(oid, column, _): (Oid, String, _)| Some((oid, later.iter().find(|other| other.1 == column)?.2?));
+    Ok(restored.into_iter().filter_map(find_position).collect())
+}
+
 /// What the job's branch has dropped after the target.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct LaterDrops {
-    /// The XID of each name's last drop, by PostgreSQL database, and by the name that `history` lists.
-    pub xids: BTreeMap<String, BTreeMap<String, u64>>,
+    /// The XID of each name's last drop, by PostgreSQL database, and by the name that `history` lists. The LSN precedes its commit,
+    /// and is present if the job's snapshots can reach it.
+    pub xids: BTreeMap<String, BTreeMap<String, (u64, Option<Lsn>)>>,
     /// The OID of a database, that of a sequence or zero, the hash of its name, and a position that it has lost.
     pub lost_positions: Vec<(Oid, Oid, i64, i64)>,
 }
@@ -30,6 +60,7 @@ impl LaterDrops {
     /// session at the target.
     pub async fn add_issued_values(
         &self,
+        context: &JobContext,
         source: &Session,
         database: Oid,
         examined_xid: Option<u64>,
@@ -40,21 +71,27 @@ impl LaterDrops {
             JOIN pg_namespace n ON n.oid = relnamespace
             WHERE c.oid = ANY ($1) AND NOT EXISTS (SELECT FROM pg_inherits WHERE inhrelid = c.oid AND inhparent = ANY ($1)) ORDER BY c.oid";
         let tables = Vec::from_iter(plan.tables.iter().map(|table| table.oid));
-        let mut warnings = Vec::new();
+        let (mut warnings, mut positions) = (Vec::new(), Vec::new());
         for (name, listed_name) in source.query_json::<(String, String)>(query, &[(&tables, Type::OID_ARRAY)]).await? {
-            warnings.extend(xids.get(&listed_name).filter(|xid| Some(**xid) != examined_xid).map(|xid| {
-                format!(
-                    "Transaction {xid} dropped a later state of {name}, and the restored table lacks any changes until then. \
-                     To get that state, restore it with --before-xid {xid}."
-                )
-            }));
+            let Some(&(xid, lsn)) = xids.get(&listed_name).filter(|(xid, _)| Some(*xid) != examined_xid) else {
+                continue;
+            };
+            warnings.push(format!(
+                "Transaction {xid} dropped a later state of {name}, and the restored table lacks any changes until then. \
+                 To get that state, restore it with --before-xid {xid}."
+            ));
+            if let Some(lsn) = lsn {
+                for (oid, value) in load_column_positions(context, source, database, &name, lsn).await? {
+                    positions.push((database, oid, 0, value));
+                }
+            }
         }
         if warnings.is_empty() {
             return Ok(warnings);
         }
-        let positions = self.lost_positions.iter().filter(|position| position.0 == database);
+        positions.extend(self.lost_positions.iter().filter(|position| position.0 == database));
         let (oids, hashes, values): (Vec<_>, Vec<_>, Vec<_>) =
-            positions.map(|&(_, oid, hash, value)| (oid, hash, value)).collect();
+            positions.into_iter().map(|(_, oid, hash, value)| (oid, hash, value)).collect();
         let sequences = Vec::from_iter(plan.sequences.iter().map(|sequence| sequence.oid));
         let parameters = [
             (&sequences as _, Type::OID_ARRAY),

@@ -153,7 +153,8 @@ pub async fn run_table_restore(context: &JobContext, task: TableRestoreTask) -> 
     }
     if copy_name.is_none() {
         let source = Session::open_snapshot(&rows, database).await?;
-        later_changes.extend(task.later_drops.add_issued_values(&source, database, examined_xid, &mut plan).await?);
+        later_changes
+            .extend(task.later_drops.add_issued_values(context, &source, database, examined_xid, &mut plan).await?);
     }
     let job_count = task.job_count.unwrap_or(DEFAULT_JOB_COUNT);
     let restorer = Restorer { context, database, plan: &plan, rows: &rows, job_count };

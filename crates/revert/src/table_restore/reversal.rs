@@ -152,7 +152,7 @@ pub async fn run_table_reversal(context: &JobContext, task: RevertTask) -> Resul
         if let Some(object) = plan.altered_objects.first() {
             return Err(build_refusal(&format!("the drop also changed {object}")));
         }
-        let warnings = task.later_drops.add_issued_values(&source, database, None, &mut plan).await?;
+        let warnings = task.later_drops.add_issued_values(context, &source, database, None, &mut plan).await?;
         let mut report = reverter.build_report(&plan.tables, reverter.revert_drop(&plan).await?);
         report.warnings.extend(warnings);
         Ok(report)
