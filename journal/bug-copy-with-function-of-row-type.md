@@ -9,6 +9,8 @@
 **Fix.** Policies and triggers count too, for the functions whose signature has a copied type. Other functions that depend on the table keep their
 signature, so creating them again would collide with the live ones; the copy calls those.
 
+Such a function's name starts with the copy's. A model-run test of the first version showed that an overload made the application's calls with a record ambiguous.
+
 **Cost.** The function depends on the copy, so dropping the copy needs `CASCADE`.
 
 **Tests.** `copy_is_restored_with_policy_that_passes_whole_row`, `copy_enforces_policy_and_trigger_condition_of_its_row_type`.

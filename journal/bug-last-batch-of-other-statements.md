@@ -6,9 +6,12 @@
 
 **Cause.** Only an `UPDATE` or `DELETE` that itself reported 20 rows was remembered as a batch's statement.
 
-**Fix.** Without such a statement, it is the one with which the transaction reached 20 rows, by its reported counts or its statistics. The transaction's last
-statement was rejected, because unrelated requests often share it. The hash is kept only after a transaction with 20 rows in one table, so that small changes of many tables make no batches.
+**Fix.** Without such a statement, the next transaction must have the same set of writing statements. A connection's first batch collects them from its 20th
+row on, by its reported counts or its statistics. The hash is kept only after a transaction with 20 rows in one table, so that small changes of many tables make no batches.
 
-**Cost.** Each writing statement sums the statistics of up to 256 tables, until its transaction has 20 rows. Not measured by itself.
+The first version remembered only the statement that reached 20 rows, and hashed without a bound. A model-run test of it showed that `--run` deleted
+a new order whose request shared a helper statement, and that 4,000 inserts in one request took 9 s instead of 0.1 s.
+
+**Cost.** Each writing statement sums the statistics of up to 256 tables. A batch and the next transaction hash up to 1 MB of text. Not measured by itself.
 
 **Tests.** `reversal_of_run_includes_last_batch_of_with_clause` and its siblings in `repairs/batch_statements`.

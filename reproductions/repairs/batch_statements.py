@@ -1,6 +1,8 @@
 """Scripts whose batches are no single UPDATE or DELETE."""
 
-from reproductions.harness import assert_equal, define_case
+import time
+
+from reproductions.harness import assert_equal, assert_true, define_case
 from reproductions.repairs.tables import start_shop
 from reproductions.support.reversals import commit_mistake
 from reproductions.support.shop import CREATE_ORDERS
@@ -90,3 +92,42 @@ def check_update_after_drop_of_absent_table_is_reverted(context):
         result = shop.cluster.run_command(*command, "shop", "--xid", xid)
         assert_equal(f"exit_code of {result}", result.exit_code, 0)
     assert_equal("totals", shop.run_writes("SELECT DISTINCT total FROM orders"), [(10,)])
+
+
+@define_case(timeout_seconds=180)
+def check_reversal_of_run_keeps_request_that_shares_a_helper_statement(context):
+    """Trigger: the application's request follows the script's last batch on its connection. Control: it has its own."""
+    shop = start_shop(
+        context,
+        "CREATE TABLE orders (id int PRIMARY KEY, total int); INSERT INTO orders SELECT generate_series(1, 1000), 10",
+        "CREATE TABLE customers (id int PRIMARY KEY, version int); INSERT INTO customers SELECT generate_series(1, 2000), 0",
+    )
+    connection = context.open_connection(shop.writes_uri)
+    update_customer = "UPDATE customers SET version = version + 1 WHERE id = %s"
+    for first_id in range(1, 1001, 100):
+        with connection.transaction():
+            for order_id in range(first_id, first_id + 100):
+                connection.execute("UPDATE orders SET total = 0 WHERE id = %s", (order_id,))
+                connection.execute(update_customer, (order_id,))
+    if not context.should_inject_fault:
+        connection = context.open_connection(shop.writes_uri)
+    with connection.transaction():
+        connection.execute("INSERT INTO orders VALUES (5000, 99)")
+        connection.execute(update_customer, (2000,))
+    shop.cluster.require_command("revert", "shop", "--run", shop.find_oldest_xid("orders", "UPDATE"), "--apply")
+    totals = shop.run_writes("SELECT total, count(*) FROM orders GROUP BY total ORDER BY total")
+    assert_equal("orders by total", totals, [(10, 1000), (99, 1)])
+
+
+@define_case(timeout_seconds=180)
+def check_request_with_many_insertions_takes_linear_time_after_batch(context):
+    """Hashing the 1.6 MB for each of its statements takes minutes. Trigger: it follows a batch. Control: 19 rows."""
+    shop = start_shop(context, "CREATE TABLE notes AS SELECT generate_series(1, 20) AS id, '' AS body")
+    connection = context.open_connection(shop.writes_uri)
+    connection.execute("UPDATE notes SET body = 'a' WHERE id <= %s", (20 if context.should_inject_fault else 19,))
+    request = ";".join(f"INSERT INTO notes VALUES ({index}, '{'a' * 45}')" for index in range(20_000))
+    start_time = time.monotonic()
+    connection.execute(request)
+    elapsed_seconds = time.monotonic() - start_time
+    assert_true(elapsed_seconds < 60, f"{elapsed_seconds=}")
+    return elapsed_seconds

@@ -100,3 +100,18 @@ def check_table_restore_writes_to_no_other_database_of_same_oid(context):
     [(has_table,)] = run_query(make_conninfo(shop.writes_uri, dbname=name), "SELECT to_regclass('invoices') NOTNULL")
     expected = (3, False) if context.should_inject_fault else (0, True)
     assert_equal(f"exit_code and has_table after {result}", (result.exit_code, has_table), expected)
+
+
+@define_case(timeout_seconds=180)
+def check_table_restore_before_move_and_rename_issues_no_id_again(context):
+    """Trigger: after a move of `writes`, the table is renamed before its drop. Control: it keeps its name."""
+    shop = start_shop(context, CREATE_ORDERS)
+    shop.insert_orders(100)
+    target_time = get_target_time()
+    shop.cluster.require_command("restore", "shop", "--at", "now", "--name", "next", "--route", "writes")
+    last_id = shop.insert_orders(500)
+    renamed_drop = "ALTER TABLE orders RENAME TO old_orders; DROP TABLE old_orders"
+    shop.run_writes(renamed_drop if context.should_inject_fault else "DROP TABLE orders")
+    restore_orders_to_time(shop, target_time)
+    next_id = shop.insert_orders(1)
+    assert_true(next_id > last_id, f"{next_id=} {last_id=}")

@@ -43,6 +43,7 @@ def check_copy_enforces_policy_and_trigger_condition_of_its_row_type(context):
         shop.run_writes(f"INSERT INTO {name} VALUES (3, 20), (4, 600)")
         assert_equal("IDs", shop.run_writes(f"SELECT id FROM {name} ORDER BY id"), [(1,), (2,), (4,)])
         assert_equal("visible IDs", shop.run_writes("SET ROLE clerk", f"SELECT id FROM {name}"), [(1,)])
+    assert_equal("call with a record", shop.run_writes("SELECT is_small(ROW(1, 2))"), [(True,)])
     assert_equal("live IDs", shop.run_writes("SET ROLE clerk", "SELECT id FROM orders ORDER BY id"), [(1,), (2,)])
 
 

@@ -52,6 +52,8 @@ pub async fn describe_drops(
 ) -> Result<LaterDrops> {
     let mut result = LaterDrops::default();
     for entry in drops.iter().filter(|entry| Some(entry.xid) != target_xid) {
+        // A summary lists at most 100 drops, and only the snapshots follow a table through a rename.
+        result.may_lack_names |= entry.incomplete || !is_snapshot_source;
         let xids = result.xids.entry(entry.database.clone().unwrap_or_default()).or_default();
         xids.extend(
             iterate_dropped_tables(entry)

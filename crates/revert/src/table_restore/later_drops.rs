@@ -53,6 +53,8 @@ pub struct LaterDrops {
     pub xids: BTreeMap<String, BTreeMap<String, (u64, Option<Lsn>)>>,
     /// The OID of a database, that of a sequence or zero, the hash of its name, and a position that it has lost.
     pub lost_positions: Vec<(Oid, Oid, i64, i64)>,
+    /// A drop can have removed the table without listing its name, so the positions count in any case.
+    pub may_lack_names: bool,
 }
 
 impl LaterDrops {
@@ -86,7 +88,7 @@ impl LaterDrops {
                 }
             }
         }
-        if warnings.is_empty() {
+        if warnings.is_empty() && !self.may_lack_names {
             return Ok(warnings);
         }
         positions.extend(self.lost_positions.iter().filter(|position| position.0 == database));

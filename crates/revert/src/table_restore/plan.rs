@@ -185,9 +185,16 @@ async fn move_to_staging(
         JOIN pg_namespace n ON n.oid = relnamespace WHERE $3 IS NOT NULL AND starts_with(nspname, $2)
             AND relname <> {NEW_NAME} ORDER BY length(relname) DESC"
     );
+    // An overload for a copy's row type would make the application's calls with a record ambiguous.
+    let function_query = "SELECT to_json(format('ALTER FUNCTION %s RENAME TO %I', p.oid::regprocedure, concat($3[2], '_', proname)::name))::text
+        FROM pg_proc p WHERE $3 IS NOT NULL AND prokind = 'f' AND proargtypes::oid[] && ARRAY(
+            SELECT t.oid FROM pg_type t JOIN pg_namespace n ON n.oid = typnamespace WHERE starts_with(nspname, $2))";
     let parameters =
         [(&roots as _, Type::OID_ARRAY), (&schema_prefix as _, Type::TEXT), (&copy_name as _, Type::TEXT_ARRAY)];
-    session.execute_statements(&session.query_json::<String>(&query, &parameters).await?.join(";")).await
+    for query in [&query, function_query] {
+        session.execute_statements(&session.query_json::<String>(query, &parameters).await?.join(";")).await?;
+    }
+    Ok(())
 }
 
 impl Plan {

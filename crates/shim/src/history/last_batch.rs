@@ -1,10 +1,13 @@
 //! Recognizes a script's last batch, which has the remaining rows, and so can be smaller than any other batch.
 //!
-//! It is the session's next write transaction after a batch, if it repeats that batch's statement with other constants. Comparing
-//! the statement keeps a pooled connection's unrelated transactions out of the run.
+//! It is the session's next write transaction after a batch, if it repeats that batch's statement with other constants. If no
+//! `UPDATE` or `DELETE` of the batch had a batch's rows by itself, it must have exactly the same writing statements. That keeps a
+//! pooled connection's unrelated transactions out of the run, also if they share a trigger or a helper statement.
 
+use std::collections::BTreeSet;
+use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::sync::{Mutex, MutexGuard};
 
 use branchline_compute_shared::hash_statement;
 use branchline_types::TransactionSummary;
@@ -14,14 +17,48 @@ use crate::postgres::{borrow_text, read_global, sys};
 
 /// Bounds the cost for each statement of a transaction that inserts into very many tables.
 const MAX_COUNTED_TABLES: usize = 256;
+/// Each statement hashes its whole request, which can have thousands of them.
+const MAX_HASHED_BYTES: usize = 1 << 20;
 
-/// The hash of the batch's statement, in this transaction and in the previous one that wrote, or zero. That is the last `UPDATE` or
-/// `DELETE` with a batch's row count, or else the statement with which the transaction reached that count.
-static CURRENT_HASH: AtomicU64 = AtomicU64::new(0);
+/// What identifies the session's previous write transaction if that was a batch, or zero.
 static PREVIOUS_HASH: AtomicU64 = AtomicU64::new(0);
-static HAS_REPEATED_STATEMENT: AtomicBool = AtomicBool::new(false);
-/// The sum of the transaction's `UPDATE` and `DELETE` statements, also across savepoints.
-static REPORTED_ROW_COUNT: AtomicU64 = AtomicU64::new(0);
+static STATEMENTS: Mutex<Statements> = Mutex::new(Statements::new());
+
+/// The writing statements of the current transaction.
+struct Statements {
+    /// That of the last `UPDATE` or `DELETE` with a batch's row count.
+    large_hash: Option<u64>,
+    has_previous_large_statement: bool,
+    /// After a batch, it has all of them. Otherwise it begins with the one that reached a batch's row count.
+    hashes: BTreeSet<u64>,
+    hashed_bytes: usize,
+    /// The sum of the `UPDATE` and `DELETE` statements, also across savepoints.
+    row_count: u64,
+}
+
+impl Statements {
+    const fn new() -> Self {
+        Self {
+            large_hash: None,
+            has_previous_large_statement: false,
+            hashes: BTreeSet::new(),
+            hashed_bytes: 0,
+            row_count: 0,
+        }
+    }
+
+    /// It differs from the hash of a set's only member.
+    fn compute_set_hash(&self) -> Option<u64> {
+        let is_complete = !self.hashes.is_empty() && self.hashed_bytes <= MAX_HASHED_BYTES;
+        is_complete
+            .then(|| self.hashes.iter().fold(1_u64, |total, hash| (total ^ hash).rotate_left(17).wrapping_mul(3)))
+    }
+}
+
+/// The guard must not live across a call that can raise an error.
+fn lock_statements() -> MutexGuard<'static, Statements> {
+    STATEMENTS.lock().expect("a panic aborts")
+}
 
 /// Only the statistics count the rows that a `MERGE`, an upsert or a `WITH` clause has changed.
 fn has_batch_statistics() -> bool {
@@ -40,41 +77,44 @@ pub unsafe fn record_query(query: *mut sys::QueryDesc) {
         }
         let reports_rows = matches!(sys::QueryDesc::operation.read_value(query), sys::CMD_UPDATE | sys::CMD_DELETE);
         let row_count = if reports_rows { sys::EState::es_processed.read_value(state) } else { 0 };
-        let total = REPORTED_ROW_COUNT.fetch_add(row_count, Relaxed) + row_count;
+        let previous_hash = PREVIOUS_HASH.load(Relaxed);
+        let may_matter = previous_hash != 0 || has_batch_statistics();
+        let mut statements = lock_statements();
+        statements.row_count += row_count;
+        let may_matter =
+            may_matter || !statements.hashes.is_empty() || statements.row_count >= TransactionSummary::BATCH_ROW_COUNT;
+        let is_large = row_count >= TransactionSummary::BATCH_ROW_COUNT;
+        if !is_large && (!may_matter || statements.hashed_bytes > MAX_HASHED_BYTES) {
+            return;
+        }
         // Different requests share a nested statement, such as a cascade, and one request can have several.
         let texts = [read_global!(debug_query_string), sys::QueryDesc::sourceText.read_value(query)];
-        let get_hash = || texts.into_iter().fold(1, |hash, text| hash_statement(hash, borrow_text(text)));
-        if row_count >= TransactionSummary::BATCH_ROW_COUNT
-            || (CURRENT_HASH.load(Relaxed) == 0
-                && (total >= TransactionSummary::BATCH_ROW_COUNT || has_batch_statistics()))
-        {
-            CURRENT_HASH.store(get_hash(), Relaxed);
+        let texts = texts.map(|text| borrow_text(text));
+        let hash = texts.into_iter().fold(1, hash_statement);
+        statements.hashed_bytes += texts[0].len() + texts[1].len();
+        statements.hashes.insert(hash);
+        if is_large {
+            statements.large_hash = Some(hash);
         }
-        let previous_hash = PREVIOUS_HASH.load(Relaxed);
-        if previous_hash != 0
-            && (row_count > 0 || !reports_rows)
-            && !has_repeated_statement()
-            && previous_hash == get_hash()
-        {
-            HAS_REPEATED_STATEMENT.store(true, Relaxed);
-        }
+        statements.has_previous_large_statement |= row_count > 0 && hash == previous_hash;
     }
 }
 
 /// Tells whether the transaction is a batch, however few rows it has.
 pub fn has_repeated_statement() -> bool {
-    HAS_REPEATED_STATEMENT.load(Relaxed)
+    let statements = lock_statements();
+    statements.has_previous_large_statement || statements.compute_set_hash() == Some(PREVIOUS_HASH.load(Relaxed))
 }
 
 /// Runs just before a transaction with an XID commits or prepares. `is_full_batch` says that it has a batch's rows in one table.
 pub fn finish_transaction(is_full_batch: bool) {
-    PREVIOUS_HASH.store(if is_full_batch { CURRENT_HASH.load(Relaxed) } else { 0 }, Relaxed);
+    let statements = lock_statements();
+    let hash = statements.large_hash.or_else(|| statements.compute_set_hash());
+    PREVIOUS_HASH.store(hash.filter(|_| is_full_batch).unwrap_or(0), Relaxed);
 }
 
 pub fn clear_state() {
-    CURRENT_HASH.store(0, Relaxed);
-    REPORTED_ROW_COUNT.store(0, Relaxed);
-    HAS_REPEATED_STATEMENT.store(false, Relaxed);
+    *lock_statements() = Statements::new();
 }
 
 /// Returns the session's state for a backend on another server, or zero.
