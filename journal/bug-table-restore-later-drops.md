@@ -9,7 +9,8 @@ and the drop, or a second restore as the first one's warning suggests. `revert` 
 
 **Fix.** The controller also sends the last drop of each name on the job's branch, and the positions that its sequences have lost since. If that drop is not the
 examined one, each restored sequence continues after the positions of its OID or name, and after that of its column's sequence in a snapshot before the drop, which only the target's branch can give. A warning names the drop. Using those positions in
-every restore was rejected: a mistaken `setval` to the maximum, long corrected, would exhaust the sequence.
+every restore was rejected: a mistaken `setval` to the maximum, long corrected, would exhaust the sequence. Where they count, a warning says so. A model-run test of the first version showed that a rename, or a drop of over 100 tables, hides the name,
+so they also count after any drop on another branch, and after an incomplete summary.
 
 The same review found that the job chose the live PostgreSQL database by OID, which two branches can give to different databases. It now refuses another name if its branch lacks the target.
 

@@ -115,3 +115,15 @@ def check_table_restore_before_move_and_rename_issues_no_id_again(context):
     restore_orders_to_time(shop, target_time)
     next_id = shop.insert_orders(1)
     assert_true(next_id > last_id, f"{next_id=} {last_id=}")
+
+
+@define_case(timeout_seconds=180)
+def check_table_restore_before_move_names_exhausted_sequence(context):
+    """Trigger: after a move of `writes`, the sequence was at its maximum for a moment. Control: just below it."""
+    shop = start_shop(context, CREATE_ORDERS)
+    target_time = get_target_time()
+    shop.cluster.require_command("restore", "shop", "--at", "now", "--name", "next", "--route", "writes")
+    value = 2**31 - (1 if context.should_inject_fault else 2)
+    shop.run_writes(f"SELECT setval('orders_id_seq', {value}), setval('orders_id_seq', 100)", "DROP TABLE orders")
+    warnings = restore_orders_to_time(shop, target_time)
+    assert_equal(f"exhaustion in {warnings}", "has no value left" in str(warnings), context.should_inject_fault)

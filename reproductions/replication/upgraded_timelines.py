@@ -85,3 +85,38 @@ def check_stock_replica_from_before_upgrade_gets_no_wal_of_other_branch(context)
     new_replica = start_replica(context, uri)
     run_query(uri, "INSERT INTO orders VALUES (3)")
     assert_replica_follows(new_replica, uri)
+
+
+def upgrade_agent(cluster, name):
+    cluster.require_command("node", "drain", name)
+    cluster.require_command("cluster", "stop-node", name)
+    cluster.start_node(name)
+    cluster.require_command("node", "undrain", name)
+
+
+@define_case(timeout_seconds=240)
+def check_replica_built_after_move_during_upgrade_follows(context):
+    """`writes` moves to a branch on an agent of 0.2.0. Trigger: it comes from an upgraded agent. Control: it does not."""
+    with use_previous_program():
+        cluster = context.start_cluster(*FAST_STORAGE_FLAGS, "--compute-agents", 2)
+        run_query(cluster.create_database("shop"), "CREATE TABLE orders (id int)")
+        cluster.require_command("branch", "create", "shop/test")
+        uri = cluster.get_uri("shop", "writes")
+    for name in cluster.list_nodes("log-server", "page-server"):
+        cluster.require_command("cluster", "stop-node", name)
+        cluster.start_node(name)
+    old_agent = cluster.get_compute("shop/main")["node"]
+    [new_agent] = [name for name in cluster.list_nodes("compute-agent") if name != old_agent]
+    upgrade_agent(cluster, new_agent)
+    with use_previous_program():
+        if context.should_inject_fault:
+            cluster.require_command("swap", "shop/main", "--to", new_agent)
+        run_query(cluster.get_uri("shop/test"), "SELECT 1")
+        if cluster.get_compute("shop/test")["node"] != old_agent:
+            cluster.require_command("swap", "shop/test", "--to", old_agent)
+        cluster.require_command("endpoint", "set", "shop", "writes", "--branch", "test")
+    replica = start_replica(context, uri)
+    replica.stop_server()
+    run_query(uri, "INSERT INTO orders VALUES (1)")
+    upgrade_agent(cluster, old_agent)
+    assert_replica_follows(replica.start_server(), uri)

@@ -12,7 +12,7 @@ use tokio_postgres::types::Type;
 use super::dependents::{create_dependents, describe_refusal};
 use super::parents::{BOUNDS_CONSTRAINT, prepare_attachment, restore_inheritance};
 use super::plan::{Plan, Subscription, Table};
-use super::sequences::{advance_sequence, is_lagging};
+use super::sequences::{advance_sequence, reaches_limit};
 use crate::session::{Session, SqlError, SqlResult};
 
 /// Other writers queue behind a lock request for this long. It is below their default `deadlock_timeout`.
@@ -229,7 +229,7 @@ pub async fn publish_tables(session: &Session, plan: &Plan, timeout_millis: u32)
         for value in &sequence.issued_values {
             let oid = session.query_json("SELECT $1::regclass::oid::text", &[(&sequence.name, Type::TEXT)]).await?[0];
             advance_sequence(session, oid, *value).await?;
-            if is_lagging(session, oid, *value).await? {
+            if reaches_limit(session, oid, *value).await? {
                 warnings.push(format!(
                     "Sequence {} has no value left, because it had reached {value} before the drop. Widen it and its column, \
                     and restart it after that value.",

@@ -60,7 +60,14 @@ pub async fn list_reset_sequences<'a>(
     Ok(earlier.iter().filter(is_reset).collect())
 }
 
-pub async fn is_lagging(session: &Session, sequence: Oid, value: i64) -> SqlResult<bool> {
+/// Tells whether the sequence has no value after `value`.
+pub async fn reaches_limit(session: &Session, sequence: Oid, value: i64) -> SqlResult<bool> {
+    let query = "SELECT (CASE WHEN seqincrement > 0 THEN $2 > seqmax OR $2 = seqmax AND NOT seqcycle
+        ELSE $2 < seqmin OR $2 = seqmin AND NOT seqcycle END)::text FROM pg_sequence WHERE seqrelid = $1";
+    Ok(session.query_json(query, &[(&sequence, Type::OID), (&value, Type::INT8)]).await?[0])
+}
+
+async fn is_lagging(session: &Session, sequence: Oid, value: i64) -> SqlResult<bool> {
     let query = format!("SELECT EXISTS (SELECT FROM {LAGGING_SEQUENCE})::text");
     Ok(session.query_json(&query, &[(&sequence, Type::OID), (&value, Type::INT8)]).await?[0])
 }
