@@ -11,6 +11,9 @@ autovacuum is cancelled and the copy is repeated, as for changing pages.
 
 **Rejected without a trial.** Checking the pages again after the release: a failure there restarts the server, which empties the tables.
 
+A model-run test of this showed that a stopped worker defeated `--force`, and paused clients again and again. A forced copy now ignores a vacuum after 1 s of cancellations,
+if no page has changed (`forced_swap_finishes_beside_stopped_vacuum`). The damage is then possible only if that worker resumes at its last page, within the rest of the pause.
+
 **Cost.** A swap cancels autovacuum also when that is only reading an unlogged table, and a client's `VACUUM` of one delays an unforced swap.
 
 **Test.** `vacuum_during_swap_does_not_damage_unlogged_table`. It vacuums through an unreachable gateway, because a shorter copy of the finder's case with autovacuum passed without the fix.

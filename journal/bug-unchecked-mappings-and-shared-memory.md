@@ -18,6 +18,7 @@
 |A private `tmpfs`|The agent need not be root|
 
 **Cost.** As with PostgreSQL's default, the kernel can no longer write a parallel hash table back to disk under memory pressure.
+A model-run test showed that any file size limit rejects the sparse file, so an agent refuses to start under one (`agent_refuses_file_size_limit`).
 
 **Tests.** `corrupt_shared_memory_file_gives_no_wrong_row`, `parallel_queries_release_their_shared_memory`. The cases that damage every kind of file
 fail if `pg_dynshmem` has one.
@@ -34,6 +35,6 @@ A base backup verifies nothing: it can read a file that is being written, and it
 
 Damage fails the decoding with 58030. A restart would repair it too, but would empty the unlogged tables, so the operator swaps the server.
 
-**Cost.** Decoding lists the directory twice, and reads a block for each entry of a mapping. It was not measured.
+**Cost.** Decoding lists the directory twice, and reads a block for each entry of a mapping. In a model-run test, decoding 600 DDL transactions behind a catalog rewrite took 2.5 s of CPU instead of 1.2 s.
 
 **Tests.** `corrupt_rewrite_mapping_sends_no_wrong_change`, `damaged_rewrite_mappings_are_refused_until_the_next_server`.

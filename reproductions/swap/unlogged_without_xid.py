@@ -2,9 +2,12 @@
 
 import collections
 import itertools
+import signal
 import time
 
-from reproductions.harness import assert_equal, define_case, require_condition, run_query, wait_until
+import psutil
+
+from reproductions.harness import assert_equal, define_case, require_condition, run_query, send_signal, wait_until
 from reproductions.support.databases import wait_for_query
 from reproductions.support.network import drop_packets, enter_network_namespace
 
@@ -79,3 +82,33 @@ def check_unlogged_sequence_repeats_no_value_after_swap_with_unreachable_gateway
             break
         assert_equal(f"repeated values after {swap_count=}", [value for value in counts if counts[value] > 1], [])
     return f"{swap_count=} value_count={len(values)}"
+
+
+@define_case(timeout_seconds=240)
+def check_forced_swap_finishes_beside_stopped_vacuum(context):
+    """An autovacuum worker gets SIGSTOP while it sleeps. Trigger: its table is unlogged. Control: another one is."""
+    cluster = context.start_cluster("--object-latency", "none", "--compute-agents", 2)
+    uri = cluster.create_database("shop", "--set", "autovacuum_naptime=1", cache_size="64MB")
+    run_query(
+        uri,
+        "CREATE UNLOGGED TABLE carts AS SELECT 1 AS id",
+        f"""CREATE {"UNLOGGED" if context.should_inject_fault else ""} TABLE events
+        WITH (autovacuum_vacuum_cost_delay = 100, autovacuum_vacuum_cost_limit = 1) AS SELECT generate_series(1, 200000) id""",
+    )
+    query = """SELECT pid FROM pg_stat_progress_vacuum JOIN pg_stat_activity USING (pid)
+        WHERE relid = 'events'::regclass AND wait_event = 'VacuumDelay'"""
+
+    def stop_sleeping_worker():
+        for (pid,) in run_query(uri, query):
+            worker = psutil.Process(pid)
+            context.callback(send_signal, [worker], signal.SIGCONT)
+            worker.suspend()
+            if wait_until(lambda worker=worker: worker.status() == psutil.STATUS_STOPPED, 10) and run_query(uri, query):
+                return True
+            worker.resume()
+        return False
+
+    require_condition(wait_until(stop_sleeping_worker, 90), "autovacuum has not begun")
+    result = cluster.run_command("swap", "shop", "--force", "--timeout", "60s")
+    assert_equal(f"exit_code of {result}", result.exit_code, 0)
+    assert_equal("row counts", run_query(uri, "SELECT count(*), (TABLE carts) FROM events"), [(200_000, 1)])

@@ -97,6 +97,16 @@ pub struct ServeArguments<C: clap::Args> {
     service: Overrides<C>,
 }
 
+/// The limit also applies to the sparse `memfd` of a server's dynamic shared memory, which exceeds any real disk.
+fn remove_file_size_limit() -> Result<()> {
+    if let Some(bytes) = getrlimit(Resource::Fsize).maximum {
+        return Err(Error::invalid_input(format!(
+            "the hard file size limit is {bytes} bytes, but a compute agent needs none; set `ulimit -f unlimited` or LimitFSIZE=infinity"
+        )));
+    }
+    Ok(setrlimit(Resource::Fsize, Rlimit { current: None, maximum: None }).map_err(std::io::Error::from)?)
+}
+
 impl<C: clap::Args> ServeArguments<C> {
     async fn run_node(
         self,
@@ -104,6 +114,9 @@ impl<C: clap::Args> ServeArguments<C> {
         select_section: fn(OptionalSections) -> C,
         run_service: impl AsyncFnOnce(NodeContext, Listeners, C) -> Result<()>,
     ) -> Result<()> {
+        if role == NodeRole::ComputeAgent {
+            remove_file_size_limit()?;
+        }
         let file = ConfigFile::read_file(&self.config)?;
         let node = self.node.apply_to(file.sections.node.clone())?;
         let name = parse_name(&node.name.ok_or_else(|| Error::invalid_input("the node needs a name: pass --name"))?)?;

@@ -21,7 +21,7 @@ use branchline_rpc::calls::unlogged::{CopyRound, StageUnloggedPages, UnloggedFil
 use branchline_types::{ComputeId, Error, Lsn, PAGE_SIZE, Result};
 use futures::{StreamExt, TryStreamExt};
 use tokio::sync::{Mutex, OnceCell, OwnedMutexGuard};
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, sleep, timeout};
 use tokio_postgres::Client;
 
 use super::files::UnloggedFiles;
@@ -37,6 +37,8 @@ const BATCH_CONCURRENCY: usize = 16;
 const COPY_AHEAD_TIMEOUT: Duration = Duration::from_secs(2);
 /// The longest time for which `copy_difference` prolongs a pause.
 const DIFFERENCE_TIMEOUT: Duration = Duration::from_secs(2);
+/// The next round waits this long for a cancelled vacuum to end.
+const VACUUM_EXIT_TIMEOUT: Duration = Duration::from_millis(20);
 /// Without `is_forced`, the pause is aborted after this many rounds during which pages changed.
 const MAX_UNFORCED_ROUND_COUNT: usize = 3;
 /// The checksum of a page that the replacement may or may not have received.
@@ -231,7 +233,9 @@ impl UnloggedCopy<'_> {
             let mut round_count = 0;
             while self.has_files().await? {
                 round_count += 1;
-                let had_vacuum = shared.get_unlogged_state().has_running_vacuum();
+                // A process that has ignored its cancellation for this long is stuck, and acts on it at its next page.
+                let ignores_vacuums = is_forced && start_time.elapsed() > DIFFERENCE_TIMEOUT / 2;
+                let had_vacuum = !ignores_vacuums && shared.get_unlogged_state().has_running_vacuum();
                 self.execute_statements(FLUSH_UNLOGGED_SQL).await?;
                 let (page_count, ()) = tokio::try_join!(self.send_round(), self.log_next_xid())?;
                 if !had_vacuum && shared.get_unlogged_state().is_flushed() {
@@ -243,9 +247,14 @@ impl UnloggedCopy<'_> {
                 self.execute_statements(if should_cancel_all { CANCEL_STATEMENTS_SQL } else { CANCEL_AUTOVACUUM_SQL })
                     .await?;
                 if !is_forced && round_count >= MAX_UNFORCED_ROUND_COUNT {
-                    return Err(Error::unavailable(
-                        "a statement keeps changing unlogged relations; --force would cancel it",
-                    ));
+                    let activity = if had_vacuum { "vacuuming" } else { "changing" };
+                    return Err(Error::unavailable(format!(
+                        "a statement keeps {activity} unlogged relations; --force would cancel it"
+                    )));
+                }
+                let deadline = Instant::now() + VACUUM_EXIT_TIMEOUT;
+                while shared.get_unlogged_state().has_running_vacuum() && Instant::now() < deadline {
+                    sleep(Duration::from_millis(1)).await;
                 }
             }
             Ok(())
