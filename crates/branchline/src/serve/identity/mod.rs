@@ -153,10 +153,27 @@ impl Membership {
 }
 
 impl NodeStorage<'_> {
+    /// Nothing else ties a gateway with an empty directory to a cluster. It needs no access to the object store, so only
+    /// a valid marker of another cluster refuses it.
+    async fn check_new_gateway(&self, cluster_id: ClusterId) -> Result<()> {
+        if !self.uses_bucket
+            && self.directory.cluster_id.is_none()
+            && let Ok(Ok(Some(bucket_id))) = timeout(BUCKET_TIMEOUT, self.bucket.read_cluster_id()).await
+            && bucket_id != cluster_id
+        {
+            return Err(Error::refused(format!(
+                "the bucket belongs to cluster {bucket_id}, but etcd holds cluster {cluster_id}; correct the \
+                 configuration file"
+            )));
+        }
+        Ok(())
+    }
+
     /// Returns the cluster, and the position of this start in etcd's history.
     async fn check_storage(&self) -> Result<(Membership, HistoryPosition)> {
         check_format(self.metadata).await?;
         let (cluster, cluster_id) = assignment::ensure_cluster_id(self).await?;
+        self.check_new_gateway(cluster_id).await?;
         adoption::check_unmarked_journal(self).await?;
         self.directory.check_restored_cluster(&cluster, &self.bucket_location, self.is_log_server)?;
         if cluster.is_rolled_back {
