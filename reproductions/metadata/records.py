@@ -218,3 +218,17 @@ def check_undecodable_endpoint_keeps_its_servers(context):
     crash_nodes(cluster, "controller")
     time.sleep(20)
     assert_true(wait_until(lambda: count_servers() == 3, 30), "a server has stopped after the controller's restart")
+
+
+@define_case(timeout_seconds=240)
+def check_agent_with_unknown_field_fails_over(context):
+    """A compute agent is killed. Trigger: its `nodes` record has a field of a later release. Control: it has none."""
+    cluster, uri = start_database(context)
+    name = cluster.get_compute("shop/main")["node"]
+    key = f"branchline/v1/nodes/{name}/".encode()
+    fields = {"later": 1} if context.should_inject_fault else {}
+    write_record(cluster, key, read_records(cluster, "nodes")[key] | fields)
+    wait_for_gauge(cluster, "unknown_records", len(fields))
+    cluster.kill_node(name)
+    assert_equal(f"rows after the loss of {name}", wait_for_query(uri, COUNT_ORDERS, 60), [(1000,)])
+    assert_equal("the unknown field", read_records(cluster, "nodes")[key].get("later"), fields.get("later"))

@@ -1,7 +1,7 @@
 //! Decodes records, and tracks those that are damaged or come from a later release.
 //!
 //! A record that cannot be decoded fails each read that includes it. One with an unknown field can be read, but not
-//! rewritten, because that would drop the field.
+//! rewritten, because that would drop the field. `commit_changed_fields` is the exception.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
@@ -9,8 +9,9 @@ use std::time::Duration;
 
 use branchline_types::{Error, Result};
 use parking_lot::Mutex;
-use serde_json::Value;
+use serde_json::{Map, Value};
 
+use crate::record::format_key;
 use crate::store::{Condition, Entry, Operation};
 use crate::{Metadata, Record, Revision, Transaction, Versioned};
 
@@ -92,6 +93,27 @@ impl UnknownRecords {
 }
 
 impl Metadata {
+    /// Writes the top-level fields in which `changed` differs from `current`, and keeps all others, also unknown ones.
+    /// No unknown field may depend on the changed ones. Returns `None` if the record is no longer `current`.
+    pub async fn commit_changed_fields<R: Record>(
+        &self,
+        current: &Versioned<R>,
+        changed: &R,
+    ) -> Result<Option<Revision>> {
+        let key = format_key::<R>(&current.get_key());
+        let Some(entry) = self.get_store().get_entry(&key).await? else { return Ok(None) };
+        let parse_fields =
+            |bytes: &[u8]| serde_json::from_slice::<Map<String, Value>>(bytes).map_err(Error::corruption);
+        let list_fields = |record: &R| parse_fields(&serde_json::to_vec(record).expect("records serialize as JSON"));
+        let (old_fields, new_fields) = (list_fields(current)?, list_fields(changed)?);
+        let mut fields = parse_fields(&entry.value)?;
+        fields.retain(|name, _| new_fields.contains_key(name) || !old_fields.contains_key(name));
+        fields.extend(new_fields.into_iter().filter(|(name, value)| old_fields.get(name) != Some(value)));
+        let operation = Operation::Put { key, value: Value::Object(fields).to_string().into_bytes() };
+        let conditions = Transaction::new().require_unchanged(current).conditions;
+        self.get_store().commit_transaction(conditions, vec![operation]).await
+    }
+
     /// Regularly reports how many of the records that this process has read are still unknown to it.
     pub async fn monitor_unknown_records(&self, report_count: impl Fn(usize)) -> Infallible {
         let errors = &self.unknown_records.0;

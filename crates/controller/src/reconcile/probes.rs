@@ -9,7 +9,7 @@ use branchline_metadata::records::{NodeFault, NodeRecord, NodeRole};
 use branchline_metadata::{Transaction, Versioned};
 use branchline_node::{LINK_TIMEOUT, ProbeObjectStore};
 use branchline_rpc::calls::{LinkStatus, ProbeNode, ProbeReply};
-use branchline_types::{NodeName, Result};
+use branchline_types::{ErrorKind, NodeName, Result};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use rand::seq::IndexedRandom;
@@ -89,7 +89,14 @@ pub(super) async fn record_health(
 ) -> Result<()> {
     if changed != current.value {
         let transaction = Transaction::new().require_unchanged(current).put_record(&changed);
-        if commit_with_resends(&controller.metadata, transaction).await?.is_some() {
+        let revision = match commit_with_resends(&controller.metadata, transaction).await {
+            // Failovers wait for this write, so an unknown field of the record must not prevent it.
+            Err(error) if error.kind == ErrorKind::Refused => {
+                controller.metadata.commit_changed_fields(current, &changed).await?
+            }
+            result => result?,
+        };
+        if revision.is_some() {
             let NodeRecord { name, is_reachable, faults, .. } = changed;
             tracing::warn!(node = %name, is_reachable, ?faults, "a node's health changed");
         }

@@ -118,6 +118,21 @@ async fn record_with_an_unknown_field_is_read_but_not_rewritten() {
     assert!(metadata.commit_transaction(deletion).await.unwrap().is_some());
 }
 
+#[tokio::test]
+async fn commit_of_changed_fields_keeps_an_unknown_field() {
+    let (metadata, name) = (Metadata::create_in_memory(), "shop".to_owned());
+    let build_value = |id| json!({"name": name, "id": DatabaseId(id), "region": "north"});
+    put_bytes(&metadata, &name, build_value(1).to_string().into_bytes()).await;
+    let record = metadata.get_required::<DatabaseNameRecord>(&name).await.unwrap();
+    for (id, is_current) in [(2, true), (3, false)] {
+        let changed = DatabaseNameRecord { id: DatabaseId(id), ..record.value.clone() };
+        assert_eq!(metadata.commit_changed_fields(&record, &changed).await.unwrap().is_some(), is_current);
+    }
+    let key = crate::record::format_key::<DatabaseNameRecord>(&name);
+    let entry = metadata.get_store().get_entry(&key).await.unwrap().unwrap();
+    assert_eq!(serde_json::from_slice::<serde_json::Value>(&entry.value).unwrap(), build_value(2));
+}
+
 #[tokio::test(start_paused = true)]
 async fn wait_for_prefix_is_woken_by_exactly_the_changes_under_it() {
     let metadata = Metadata::new(Arc::new(UnstableStore::default()));
