@@ -9,7 +9,8 @@
 **Fix.** Policies and triggers count too, for the functions whose signature has a copied type. Other functions that depend on the table keep their
 signature, so creating them again would collide with the live ones; the copy calls those.
 
-Such a function's name starts with the copy's. A model-run test of the first version showed that an overload made the application's calls with a record ambiguous.
+A model-run test showed that an overload made the application's calls with a record ambiguous, so the function gets a new name. Renaming those of indexes, defaults
+and checks too broke the functions that call them by name, so they remain overloads.
 
 **Cost.** The function depends on the copy, so dropping the copy needs `CASCADE`.
 

@@ -10,7 +10,8 @@
 row on, by its reported counts or its statistics. The hash is kept only after a transaction with 20 rows in one table, so that small changes of many tables make no batches.
 
 The first version remembered only the statement that reached 20 rows, and hashed without a bound. A model-run test of it showed that `--run` deleted
-a new order whose request shared a helper statement, and that 4,000 inserts in one request took 9 s instead of 0.1 s.
+a new order whose request shared a helper statement, and that 4,000 inserts in one request took 9 s instead of 0.1 s. In the second version, the bound hid a long statement behind its row triggers, and
+a subscription's transactions all had the statements of their audit trigger. The bound now exempts `UPDATE` and `DELETE`, and only clients' sessions compare sets.
 
 **Cost.** Each writing statement sums the statistics of up to 256 tables. A batch and the next transaction hash up to 1 MB of text. Not measured by itself.
 

@@ -131,3 +131,16 @@ def check_request_with_many_insertions_takes_linear_time_after_batch(context):
     elapsed_seconds = time.monotonic() - start_time
     assert_true(elapsed_seconds < 60, f"{elapsed_seconds=}")
     return elapsed_seconds
+
+
+@define_case(timeout_seconds=180)
+def check_reversal_of_run_includes_last_batch_of_long_statement_with_cascade(context):
+    """Trigger: each request has 100 kB, which each row's cascade hashes again. Control: it is short."""
+    statement = f"{DELETE_RANGE} AND '{'a' * (100_000 if context.should_inject_fault else 1)}' <> ''"
+
+    def run_batch(connection, first_id, last_id):
+        if first_id == 1:
+            connection.execute("CREATE TABLE items (order_id int REFERENCES orders ON DELETE CASCADE)")
+        connection.execute(statement, (first_id, last_id))
+
+    revert_script(context, run_batch)

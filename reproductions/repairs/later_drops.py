@@ -127,3 +127,19 @@ def check_table_restore_before_move_names_exhausted_sequence(context):
     shop.run_writes(f"SELECT setval('orders_id_seq', {value}), setval('orders_id_seq', 100)", "DROP TABLE orders")
     warnings = restore_orders_to_time(shop, target_time)
     assert_equal(f"exhaustion in {warnings}", "has no value left" in str(warnings), context.should_inject_fault)
+
+
+@define_case(timeout_seconds=180)
+def check_table_restore_before_rebuild_and_rename_issues_no_id_again(context):
+    """The table is rebuilt with a new sequence. Trigger: it is renamed before its drop. Control: it keeps its name."""
+    shop = start_shop(context, CREATE_ORDERS)
+    target_time = get_target_time()
+    shop.run_writes(
+        """CREATE TABLE new_orders (id serial, total int); DROP TABLE orders; ALTER TABLE new_orders RENAME TO orders"""
+    )
+    last_id = shop.insert_orders(500)
+    renamed_drop = "ALTER TABLE orders RENAME TO old_orders; DROP TABLE old_orders"
+    shop.run_writes(renamed_drop if context.should_inject_fault else "DROP TABLE orders")
+    restore_orders_to_time(shop, target_time)
+    next_id = shop.insert_orders(1)
+    assert_true(next_id > last_id, f"{next_id=} {last_id=}")

@@ -58,3 +58,17 @@ def check_reversal_needs_no_schema_usage_of_table_owner(context):
     )
     result, _ = run_reversal(shop, [commit_mistake(context, shop, "UPDATE billing.orders SET total = 0")], "--apply")
     assert_equal(f"totals after {result}", shop.run_writes("SELECT total FROM billing.orders"), [(10,)])
+
+
+@define_case(timeout_seconds=120)
+def check_copy_keeps_names_of_row_functions_that_call_each_other(context):
+    shop = start_shop(
+        context,
+        "CREATE TABLE orders (id int PRIMARY KEY, total int); INSERT INTO orders VALUES (1, 10)",
+        "CREATE FUNCTION get_total(item orders) RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT get_total.item.total'",
+        "CREATE FUNCTION is_valid(item orders) RETURNS bool IMMUTABLE LANGUAGE sql AS 'SELECT public.get_total(item) >= 0'",
+        "CREATE INDEX ON orders (get_total(orders)); ALTER TABLE orders ADD CHECK (is_valid(orders))",
+    )
+    result = restore_table(shop, commit_mistake(context, shop, "UPDATE orders SET total = 0"), "--as", "old_orders")
+    assert_true(result.exit_code == 0, f"table restore --as old_orders: {result}")
+    assert_equal("new row", shop.run_writes("INSERT INTO old_orders VALUES (2, 20) RETURNING id"), [(2,)])

@@ -18,9 +18,9 @@ const LIST_LOST_POSITIONS: &str = "SELECT json_build_array(seqrelid::int8, value
     WHERE seqrelid = ANY ($1) AND (lost.oid = seqrelid OR name_hash = hashtextextended(seqrelid::regclass::text, 0))
         AND sign(seqincrement) * (value::numeric - last_value) >= 0";
 
-/// Each sequence that a column of the table `$1` owns, with that column's name.
+/// Each sequence that a column of the table `$1` owns, with that column's name and its own direction.
 const LIST_OWNED_SEQUENCES: &str =
-    "SELECT json_build_array(seqrelid::int8, attname, pg_sequence_last_value(seqrelid))::text
+    "SELECT json_build_array(seqrelid::int8, json_build_array(attname, seqincrement > 0), pg_sequence_last_value(seqrelid))::text
     FROM pg_sequence JOIN pg_depend ON (classid, objid, refclassid) = ('pg_class'::regclass, seqrelid, classid)
     JOIN pg_attribute ON (attrelid, attnum) = (refobjid, refobjsubid) WHERE attrelid = to_regclass($1)";
 
@@ -32,7 +32,7 @@ async fn load_column_positions(
     name: &str,
     lsn: Lsn,
 ) -> SqlResult<Vec<(Oid, i64)>> {
-    type Sequences = Vec<(Oid, String, Option<i64>)>;
+    type Sequences = Vec<(Oid, (String, bool), Option<i64>)>;
     let restored: Sequences = source.query_json(LIST_OWNED_SEQUENCES, &[(&name, Type::TEXT)]).await?;
     if restored.is_empty() {
         return Ok(Vec::new());
@@ -41,7 +41,7 @@ async fn load_column_positions(
     let session = Session::open_snapshot(&snapshot, database).await?;
     let later: Sequences = session.query_json(LIST_OWNED_SEQUENCES, &[(&name, Type::TEXT)]).await?;
     let find_position =
-        |(oid, column, _): (Oid, String, _)| Some((oid, later.iter().find(|other| other.1 == column)?.2?));
+        |(oid, column, _): (Oid, (String, bool), _)| Some((oid, later.iter().find(|other| other.1 == column)?.2?));
     Ok(restored.into_iter().filter_map(find_position).collect())
 }
 

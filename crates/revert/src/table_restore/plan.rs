@@ -185,10 +185,14 @@ async fn move_to_staging(
         JOIN pg_namespace n ON n.oid = relnamespace WHERE $3 IS NOT NULL AND starts_with(nspname, $2)
             AND relname <> {NEW_NAME} ORDER BY length(relname) DESC"
     );
-    // An overload for a copy's row type would make the application's calls with a record ambiguous.
-    let function_query = "SELECT to_json(format('ALTER FUNCTION %s RENAME TO %I', p.oid::regprocedure, concat($3[2], '_', proname)::name))::text
+    // An overload for a copy's row type would make the application's calls with a record ambiguous. The function of an index, a
+    // default or a check keeps its name, because other functions of the copy can call it by that.
+    let function_query = "SELECT to_json(format('ALTER FUNCTION %s RENAME TO %I', p.oid::regprocedure, concat(left($3[2], 12), '_', p.oid)))::text
         FROM pg_proc p WHERE $3 IS NOT NULL AND prokind = 'f' AND proargtypes::oid[] && ARRAY(
-            SELECT t.oid FROM pg_type t JOIN pg_namespace n ON n.oid = typnamespace WHERE starts_with(nspname, $2))";
+            SELECT t.oid FROM pg_type t JOIN pg_namespace n ON n.oid = typnamespace WHERE starts_with(nspname, $2))
+        AND (SELECT bool_or(classid = ANY ('{pg_policy, pg_trigger}'::regclass[]::oid[]))
+                AND NOT bool_or(classid = ANY ('{pg_class, pg_constraint, pg_attrdef}'::regclass[]::oid[]))
+            FROM pg_depend WHERE (refclassid, refobjid) = (p.tableoid, p.oid))";
     let parameters =
         [(&roots as _, Type::OID_ARRAY), (&schema_prefix as _, Type::TEXT), (&copy_name as _, Type::TEXT_ARRAY)];
     for query in [&query, function_query] {

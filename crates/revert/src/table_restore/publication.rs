@@ -235,6 +235,7 @@ pub async fn publish_tables(session: &Session, plan: &Plan, timeout_millis: u32)
                     and restart it after that value.",
                     plan.replace_staging_schemas(&sequence.name)
                 ));
+                break;
             }
         }
     }

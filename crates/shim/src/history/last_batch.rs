@@ -47,9 +47,11 @@ impl Statements {
         }
     }
 
-    /// It differs from the hash of a set's only member.
+    /// It differs from the hash of a set's only member. A subscription's worker runs only its triggers' statements.
     fn compute_set_hash(&self) -> Option<u64> {
-        let is_complete = !self.hashes.is_empty() && self.hashed_bytes <= MAX_HASHED_BYTES;
+        let is_complete = read_global!(MyBackendType) == sys::B_BACKEND
+            && !self.hashes.is_empty()
+            && self.hashed_bytes <= MAX_HASHED_BYTES;
         is_complete
             .then(|| self.hashes.iter().fold(1_u64, |total, hash| (total ^ hash).rotate_left(17).wrapping_mul(3)))
     }
@@ -84,7 +86,9 @@ pub unsafe fn record_query(query: *mut sys::QueryDesc) {
         let may_matter =
             may_matter || !statements.hashes.is_empty() || statements.row_count >= TransactionSummary::BATCH_ROW_COUNT;
         let is_large = row_count >= TransactionSummary::BATCH_ROW_COUNT;
-        if !is_large && (!may_matter || statements.hashed_bytes > MAX_HASHED_BYTES) {
+        // The limit must not hide the request's own statement, which ends after its triggers and cascades.
+        let may_be_repeated = previous_hash != 0 && row_count > 0 && !statements.has_previous_large_statement;
+        if !is_large && !may_be_repeated && (!may_matter || statements.hashed_bytes > MAX_HASHED_BYTES) {
             return;
         }
         // Different requests share a nested statement, such as a cascade, and one request can have several.
