@@ -120,3 +120,56 @@ weight of their [one session](cpu-shares.md#beside-other-programs). On the idle 
 |0, the default|24,836, 26,180, 25,899|
 |−10|30,412, 31,823, 31,329|
 |−19|33,085, 32,334, 30,172|
+
+## From 0.2.0 to 0.3.0
+
+**Method.** Release builds of 98a1a788 (0.2.0) and 3c62d63f ran alternately, three times each, on one otherwise idle 32-core AMD EPYC virtual machine.
+The replicas' benchmark ran five times each on another such machine, with the slightly earlier ce68a4d1.
+
+```sh
+benchmarks/release-comparison.sh
+LARGE_ROWS=300000 CASES='scattered update' benchmarks/revert.sh
+python -m benchmarks.replicas speed --systems Branchline --round-count 1 --seconds 3
+```
+
+|Measure|98a1a788|3c62d63f|
+|---|---|---|
+|12,000 TPS from 64 clients: p50, ms|1.45, 1.56, 1.76|1.48, 1.59, 1.63|
+|The same: p99, ms|3.21, 4.03, 4.81|3.75, 3.75, 4.21|
+|Peak of 128 pipelined clients, TPS|32,850, 35,484, 31,158|36,375, 33,907, 34,822|
+|The same, one statement at a time|23,761, 25,672, 23,462|25,813, 24,983, 23,905|
+|Three swaps: worst second, %; controls 99.2–99.5|98.2, 97.8, 97.6|97.5, 97.2, 98.0|
+|Three swaps: longest gap, ms|16.5, 11.9, 12.9|17.1, 15.7, 11.7|
+|Three swaps: longest transaction, ms|56, 41, 59|52, 63, 63|
+|Each of the nine swaps, s|2.34–2.69, and once 5.56|2.42–2.60|
+|`restore`, s|0.35, 0.32, 0.46|0.60, 0.38, 0.39|
+|Reads at full speed after its start, s|0.55, 0.47, 0.59|0.62, 0.50, 0.55|
+|The parent's worst second, %|97.9, 99.2, 98.5|99.3, 98.9, 98.9|
+|`revert` of 10,000 scattered rows: dry run, s|1.82, 2.02, 1.94|1.85, 2.00, 1.83|
+|The same, applied, s|1.17, 1.31, 1.41|1.46, 1.31, 1.50|
+|`revert` of an update of 300,000 rows, which took 2.3–2.4 s, s|6.74, 6.96, 7.37|6.99, 7.16, 6.97|
+|Write TPS during it, of 12,000 offered|8,161, 7,997, 8,008|8,673, 8,326, 8,613|
+|Time for which the virtual CPUs waited for the host, s|3.6, 1.5, 15.0|0.9, 3.0, 4.7|
+
+|Replicas, beside 12,000 write TPS|98a1a788|ce68a4d1|
+|---|---|---|
+|A read on a replica: p50, ms|1.82, 1.91, 1.82, 1.98, 1.82|2.03, 1.94, 2.25, 2.21, 2.00|
+|The same: p99, ms|23.3, 8.3, 6.9, 6.2, 7.7|8.0, 7.0, 9.7, 8.6, 8.1|
+|Reads a second of one replica|2,469, 3,110, 2,562, 2,749, 2,957|2,661, 3,636, 3,056, 2,149, 2,500|
+|Reads a second of four|10,274, 12,414, 10,902, 9,153, 10,941|10,364, 10,599, 10,494, 9,704, 11,648|
+|Worst second of reads at 60% load through a swap, %; controls 98–99|97, 89, 97, 97, 97|99, 80, 79, 73, 75|
+|The same through the loss of a replica's agent, %|79, 63, 66, 89, 64|77, 46, 49, 52, 62|
+|Its control, %|99, 83, 99, 98, 99|91, 83, 94, 85, 83|
+|Time for which the virtual CPUs waited for the host, s|7.7, 1.4, 0.7, 1.4, 0.6|0.8, 0.8, 0.9, 0.7, 0.4|
+
+**Result.** Steady writes, swaps, restores and reversals are no worse beyond these runs' noise, and neither is the replicas' peak rate. Three measures of replicas are worse:
+
+- Reads through a swap of the primary had a worst second of 73–80% in four of five runs, against at least 89%.
+- A read's p50 was higher in each pair. The median rose by 0.2 ms, or 12%.
+- The worst second through a replica's loss was lower in each pair, but so was its control, which follows a peak of writes.
+
+Their causes were not isolated. No client saw an error, and each reversal restored the table's checksum. The runs are short, did not verify the orders, and only the
+reversals had a network delay.
+
+An earlier comparison, of 60dd6cd6, ran all three commands three times while the virtual CPUs waited for 5–613 s a run. It suggested that one replica's peak rate
+had fallen, by 8–22% in each pair, which the five quiet pairs did not confirm. Its worst seconds of reads through a swap were 86, 61 and 97%, against 98, 95 and 82%.
