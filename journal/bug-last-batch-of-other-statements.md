@@ -13,6 +13,7 @@ The first version remembered only the statement that reached 20 rows, and hashed
 a new order whose request shared a helper statement, and that 4,000 inserts in one request took 9 s instead of 0.1 s. In the second version, the bound hid a long statement behind its row triggers, and
 a subscription's transactions all had the statements of their audit trigger. The bound now exempts `UPDATE` and `DELETE`, and only clients' sessions compare sets.
 
-**Cost.** Each writing statement sums the statistics of up to 256 tables. A batch and the next transaction hash up to 1 MB of text. Not measured by itself.
+**Cost.** Each writing statement sums the statistics of up to 256 tables. A batch and the next transaction hash up to 1 MB of text, and each `UPDATE` or `DELETE` after a batch hashes its request, as before. Not measured by itself.
 
-**Tests.** `reversal_of_run_includes_last_batch_of_with_clause` and its siblings in `repairs/batch_statements`.
+**Tests.** `reversal_of_run_includes_last_batch_of_with_clause` and its siblings in `repairs/batch_statements`. `reversal_of_run_includes_last_batch_of_long_merge_with_trigger`
+is an expected failure; hashing each request only once would fix it, and is not built.

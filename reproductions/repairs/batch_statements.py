@@ -144,3 +144,17 @@ def check_reversal_of_run_includes_last_batch_of_long_statement_with_cascade(con
         connection.execute(statement, (first_id, last_id))
 
     revert_script(context, run_batch)
+
+
+@define_case(timeout_seconds=180)
+def check_reversal_of_run_includes_last_batch_of_long_merge_with_trigger(context):
+    """Trigger: each request has 100 kB, which each row's cascade hashes again. Control: it is short."""
+    statement = f"""MERGE INTO orders USING generate_series(%s::int, %s::int) ids (id) ON orders.id = ids.id
+        WHEN MATCHED AND '{"a" * (100_000 if context.should_inject_fault else 1)}' <> '' THEN DELETE"""
+
+    def run_batch(connection, first_id, last_id):
+        if first_id == 1:
+            connection.execute("CREATE TABLE items (order_id int REFERENCES orders ON DELETE CASCADE)")
+        connection.execute(statement, (first_id, last_id))
+
+    revert_script(context, run_batch)

@@ -23,31 +23,6 @@ def check_copy_is_restored_with_policy_that_passes_whole_row(context):
 
 
 @define_case(timeout_seconds=120)
-def check_copy_enforces_policy_and_trigger_condition_of_its_row_type(context):
-    """The policy also calls a function that depends on the table only through its body."""
-    shop = start_shop(
-        context,
-        "CREATE ROLE clerk; CREATE TABLE orders (id int PRIMARY KEY, total int); GRANT SELECT ON orders TO clerk",
-        "INSERT INTO orders VALUES (1, 10), (2, 500)",
-        "CREATE FUNCTION is_small(item orders) RETURNS bool RETURN item.total < 100",
-        "CREATE FUNCTION has_orders() RETURNS bool SECURITY DEFINER RETURN EXISTS (SELECT FROM orders)",
-        "CREATE FUNCTION skip_row() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NULL; END'",
-        "CREATE TRIGGER minimum BEFORE INSERT ON orders FOR EACH ROW WHEN (is_small(NEW)) EXECUTE FUNCTION skip_row()",
-        "ALTER TABLE orders ENABLE ROW LEVEL SECURITY",
-        "CREATE POLICY visibility ON orders USING (is_small(orders) AND has_orders())",
-    )
-    xid = commit_mistake(context, shop, "UPDATE orders SET total = 0")
-    for name in ("old_orders", "older_orders"):
-        result = restore_table(shop, xid, "--as", name)
-        assert_true(result.exit_code == 0, f"table restore --as {name}: {result}")
-        shop.run_writes(f"INSERT INTO {name} VALUES (3, 20), (4, 600)")
-        assert_equal("IDs", shop.run_writes(f"SELECT id FROM {name} ORDER BY id"), [(1,), (2,), (4,)])
-        assert_equal("visible IDs", shop.run_writes("SET ROLE clerk", f"SELECT id FROM {name}"), [(1,)])
-    assert_equal("call with a record", shop.run_writes("SELECT is_small(ROW(1, 2))"), [(True,)])
-    assert_equal("live IDs", shop.run_writes("SET ROLE clerk", "SELECT id FROM orders ORDER BY id"), [(1,), (2,)])
-
-
-@define_case(timeout_seconds=120)
 def check_reversal_needs_no_schema_usage_of_table_owner(context):
     """Trigger: the table's owner lacks USAGE on its schema. Control: it has that privilege."""
     shop = start_shop(

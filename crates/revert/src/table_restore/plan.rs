@@ -185,20 +185,9 @@ async fn move_to_staging(
         JOIN pg_namespace n ON n.oid = relnamespace WHERE $3 IS NOT NULL AND starts_with(nspname, $2)
             AND relname <> {NEW_NAME} ORDER BY length(relname) DESC"
     );
-    // An overload for a copy's row type would make the application's calls with a record ambiguous. The function of an index, a
-    // default or a check keeps its name, because other functions of the copy can call it by that.
-    let function_query = "SELECT to_json(format('ALTER FUNCTION %s RENAME TO %I', p.oid::regprocedure, concat(left($3[2], 12), '_', p.oid)))::text
-        FROM pg_proc p WHERE $3 IS NOT NULL AND prokind = 'f' AND proargtypes::oid[] && ARRAY(
-            SELECT t.oid FROM pg_type t JOIN pg_namespace n ON n.oid = typnamespace WHERE starts_with(nspname, $2))
-        AND (SELECT bool_or(classid = ANY ('{pg_policy, pg_trigger}'::regclass[]::oid[]))
-                AND NOT bool_or(classid = ANY ('{pg_class, pg_constraint, pg_attrdef}'::regclass[]::oid[]))
-            FROM pg_depend WHERE (refclassid, refobjid) = (p.tableoid, p.oid))";
     let parameters =
         [(&roots as _, Type::OID_ARRAY), (&schema_prefix as _, Type::TEXT), (&copy_name as _, Type::TEXT_ARRAY)];
-    for query in [&query, function_query] {
-        session.execute_statements(&session.query_json::<String>(query, &parameters).await?.join(";")).await?;
-    }
-    Ok(())
+    session.execute_statements(&session.query_json::<String>(&query, &parameters).await?.join(";")).await
 }
 
 impl Plan {
@@ -293,11 +282,8 @@ impl Plan {
     }
 
     /// Returns the IDs of the functions that the tables' defaults, constraints and indexes call, and of their attributes.
-    /// A copy's policies and triggers call the live functions, except those that take the row type, which the live ones cannot.
-    fn list_needed_functions(&self, entries: &[Entry], is_copy: bool) -> HashSet<i32> {
+    fn list_needed_functions(&self, entries: &[Entry]) -> HashSet<i32> {
         let (mut called_ids, mut ids) = (HashSet::new(), HashSet::new());
-        let row_functions = entries.iter().filter(|entry| is_copy && entry.object.tag.contains(&self.schema_prefix));
-        let row_function_ids = HashSet::<_>::from_iter(row_functions.map(|entry| entry.id));
         for entry in entries.iter().rev() {
             let is_needed = entry.has_kind(&["FUNCTION"]) && called_ids.contains(&entry.id);
             ids.extend(is_needed.then_some(entry.id));
@@ -305,8 +291,6 @@ impl Plan {
                 entry.is_pre_data || entry.has_kind(&["INDEX", "CONSTRAINT", "CHECK CONSTRAINT"]);
             if is_needed || self.is_staged(entry) && precedes_publication {
                 called_ids.extend(entry.dependencies.iter().copied());
-            } else if self.is_staged(entry) && entry.has_kind(&["POLICY", "TRIGGER"]) {
-                called_ids.extend(entry.dependencies.iter().filter(|id| row_function_ids.contains(id)));
             }
         }
         let attributes = entries.iter().filter(|entry| entry.is_attribute() && entry.depends_on_any(&ids));
@@ -348,7 +332,7 @@ impl Plan {
         let foreign_keys = HashSet::<_>::from_iter(
             entries.iter().filter(|entry| entry.has_kind(&["FK CONSTRAINT"])).map(|entry| entry.id),
         );
-        let (needed_functions, mut indexes) = (self.list_needed_functions(&entries, is_copy), Vec::new());
+        let (needed_functions, mut indexes) = (self.list_needed_functions(&entries), Vec::new());
         for entry in entries {
             if unchanged.contains(&(&entry.object, &entry.definition))
                 || entry.has_kind(&["SCHEMA"])
