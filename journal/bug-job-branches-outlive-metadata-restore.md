@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Test.** `metadata_restore_leaves_no_job_branch`.
+
+A model-run test showed that the first version also deleted a user's `job-ID-copy`. The name must now end in a number, as a job's does.

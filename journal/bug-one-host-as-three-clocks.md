@@ -9,8 +9,11 @@ earlier was purged, and branches expired early.
 of one host counted as five domains.
 
 **Fix.** They must also be on three hosts, by their advertised addresses. A node on loopback counts as a host of its own, as a local cluster needs. The finder's
-cases run on loopback with a simulated clock for each group of nodes, so they cannot show the fix.
+cases run on loopback with a simulated clock for each group of nodes, so they cannot show the fix. A second model-run test, with host names, confirmed it, and purged a database
+through one host with most of the nodes. A majority must now also be one of hosts.
 
 **Limits.** A host that advertises several addresses counts several times. The log's third clock also relies on failure domains alone; six attempts showed no effect of that.
 
-**Test.** The unit test `nodes_of_one_host_count_as_one_clock`.
+**Test.** The unit tests `nodes_of_one_host_count_as_one_clock` and `host_with_most_nodes_is_no_majority_of_clocks`.
+
+**Cost.** With two hosts, cleanup waits while either is down.

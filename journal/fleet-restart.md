@@ -62,6 +62,8 @@ ran out 2 minutes after that, 33 databases had returned their rows to it. **None
 **Cost.** A page server with hundreds of secondary shards has their replicas some seconds later. A preload that waits can find its manifest replaced, and its layers then load
 on demand. A read that has waited for seconds notices a moved shard, or its server's end, up to 250 ms later.
 
+Stalled reads of one database can hold all 8 selections. In a model-run test, another database's split then took 40 s instead of 1 s.
+
 **Tests.** `restarted_page_servers_start_few_replicas_while_reads_stall`, and the Rust tests `preloads_of_many_shards_read_few_manifests_at_a_time` and
 `long_wait_for_a_reply_polls_less_and_less_often`.
 

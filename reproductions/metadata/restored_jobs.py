@@ -27,7 +27,10 @@ def check_metadata_restore_leaves_no_job_branch(context):
         return [branch["name"] for branch in branches if branch["name"].startswith("job-")]
 
     with cluster.start_command("revert", "shop", "--xid", xid) as command:
-        require_condition(wait_until(lambda: len(list_job_branches()) > 1, 60), "the reversal has no branch")
+        job_branches = wait_until(lambda: [name for name in list_job_branches() if name != USER_BRANCH], 60)
+        require_condition(job_branches, "the reversal has no branch")
+        user_copy = f"{job_branches[0].rpartition('-')[0]}-copy"
+        cluster.require_command("branch", "create", f"shop/{user_copy}", "--ttl", "2d")
         if not context.should_inject_fault:
             command.communicate()
         command.kill()
@@ -35,4 +38,4 @@ def check_metadata_restore_leaves_no_job_branch(context):
     kill_nodes_together(cluster, cluster.list_nodes("compute-agent"))
     time.sleep(2)
     lose_and_restore_etcd(cluster)
-    assert_equal("branches with a job's prefix", list_job_branches(), [USER_BRANCH])
+    assert_equal("branches with a job's prefix", sorted(list_job_branches()), sorted([USER_BRANCH, user_copy]))

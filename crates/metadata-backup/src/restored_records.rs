@@ -36,11 +36,12 @@ impl Backup {
 
 /// A user's branch can have such a name too, so the backup must have the job's operation.
 fn is_job_snapshot(backup: &Backup, branch: &BranchRecord, operation_prefix: &str) -> bool {
-    let Some((job, _)) = branch.name.strip_prefix("job-").and_then(|suffix| suffix.rsplit_once('-')) else {
+    let Some((job, number)) = branch.name.strip_prefix("job-").and_then(|suffix| suffix.rsplit_once('-')) else {
         return false;
     };
     let job_prefix = format!("{operation_prefix}{}/{job}", branch.id.get_database());
     job.len() == JOB_ID_LENGTH
+        && number.parse::<u32>().is_ok()
         && branch.expires_at.is_some()
         && branch.owner.is_none()
         && !branch.is_protected
