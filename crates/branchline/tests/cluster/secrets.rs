@@ -1,6 +1,8 @@
 //! Secrets stay out of logs, process arguments and PostgreSQL's reach, and users' text stays text.
 
 use std::fs;
+use std::os::unix::fs::FileExt;
+use std::path::Path;
 
 use branchline_local_cluster::list_process_tree;
 use branchline_metadata::EtcdConfig;
@@ -8,6 +10,8 @@ use branchline_metadata::records::{ComputeState, ComputeStatusRecord};
 use branchline_objects::ObjectStoreConfig;
 use branchline_rpc::calls::agent::{PrimaryState, ProbePrimary};
 use branchline_types::Secret;
+use rustix::fs::{SeekFrom, seek};
+use rustix::io::Errno;
 use serde_json::json;
 
 use crate::harness::{TIMEOUT, TestCluster, capture_output, connect_to_uri, get_text};
@@ -26,6 +30,21 @@ fn list_node_secrets(cluster: &TestCluster) -> Vec<String> {
 
 fn extract_password(uri: &str) -> String {
     uri.split([':', '@']).nth(2).unwrap().to_owned()
+}
+
+/// The file of dynamic shared memory is far larger than any memory. Its holes have only zeros.
+fn read_without_holes(path: &Path) -> Vec<u8> {
+    let (file, mut bytes, mut end) = (fs::File::open(path).unwrap(), Vec::new(), 0);
+    loop {
+        let start = match seek(&file, SeekFrom::Data(end)) {
+            Err(Errno::NXIO) => return bytes,
+            result => result.unwrap(),
+        };
+        end = seek(&file, SeekFrom::Hole(start)).unwrap();
+        let offset = bytes.len();
+        bytes.resize(offset + (end - start) as usize, 0);
+        file.read_exact_at(&mut bytes[offset..], start).unwrap();
+    }
 }
 
 fn assert_no_secret(secrets: &[String], bytes: &[u8], source: &str) {
@@ -86,7 +105,7 @@ async fn server_has_no_node_secret_and_no_access_to_other_servers() {
     assert_no_secret(&secrets, &read_file("/proc/self/environ").await.unwrap(), "the environment");
     for entry in fs::read_dir(format!("/proc/{own_pid}/fd")).unwrap().flatten() {
         if fs::read_link(entry.path()).is_ok_and(|target| target.to_string_lossy().starts_with("/memfd:")) {
-            assert_no_secret(&secrets, &fs::read(entry.path()).unwrap(), "shared memory");
+            assert_no_secret(&secrets, &read_without_holes(&entry.path()), "shared memory");
         }
     }
 
