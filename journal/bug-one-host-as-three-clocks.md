@@ -10,7 +10,7 @@ of one host counted as five domains.
 
 **Fix.** They must also be on three hosts, by their advertised addresses. A node on loopback counts as a host of its own, as a local cluster needs. The finder's
 cases run on loopback with a simulated clock for each group of nodes, so they cannot show the fix. A second model-run test, with host names, confirmed it, and purged a database
-through one host with most of the nodes. A majority must now also be one of hosts.
+through one host with most of the nodes. A majority must now span two hosts. Requiring most hosts was tried, and stopped cleanup after the loss of a zone with two of four.
 
 **Limits.** A host that advertises several addresses counts several times. The log's third clock also relies on failure domains alone; six attempts showed no effect of that.
 

@@ -79,7 +79,7 @@ impl ClusterClock {
 
     /// Returns the slowest clock, for decisions that destroy data. It is ahead only if every clock that answers is.
     ///
-    /// Most of `nodes`, on most of their hosts, must have answered recently, or else nodes on three hosts and in three failure domains.
+    /// Most of `nodes`, on two hosts if there are several, must have answered recently, or else nodes on three hosts and in three failure domains.
     pub fn get_slowest_time<'a>(&self, nodes: impl Iterator<Item = &'a NodeRecord>) -> Result<Timestamp> {
         let samples = self.samples.lock();
         let now = Instant::now();
@@ -87,13 +87,12 @@ impl ClusterClock {
             nodes.partition(|node| samples.get(&node.name).is_some_and(|sample| sample.is_recent(now)));
         let domains: HashSet<_> = answering_nodes.iter().map(|node| &node.failure_domain).collect();
         let hosts: HashSet<_> = answering_nodes.iter().map(|node| get_host(node)).collect();
-        let silent_hosts: HashSet<_> = silent_nodes.iter().map(|node| get_host(node)).collect();
-        let has_majority =
-            answering_nodes.len() > silent_nodes.len() && hosts.len() > silent_hosts.difference(&hosts).count();
+        let has_second_clock = hosts.len() > 1 || silent_nodes.iter().all(|node| hosts.contains(get_host(node)));
+        let has_majority = answering_nodes.len() > silent_nodes.len() && has_second_clock;
         if !has_majority && domains.len().min(hosts.len()) < MIN_CLOCK_COUNT {
             let names: Vec<_> = silent_nodes.iter().take(MAX_NAMED_NODES).map(|node| node.name.to_string()).collect();
             return Err(Error::unavailable(format!(
-                "cleanup needs the clocks of most nodes and hosts, or of hosts in {MIN_CLOCK_COUNT} failure domains, but {} of {} \
+                "cleanup needs the clocks of most nodes on two hosts, or of hosts in {MIN_CLOCK_COUNT} failure domains, but {} of {} \
                  nodes do not answer ({}); start them, or run `branchline node remove NAME` for those that are gone",
                 silent_nodes.len(),
                 silent_nodes.len() + answering_nodes.len(),
@@ -187,7 +186,7 @@ mod tests {
             nodes.iter_mut().zip(hosts).for_each(|(node, host)| node.control_address = format!("{host}:7000"));
             build_clock(&[Timestamp::now(); 3]).get_slowest_time(nodes.iter()).is_ok()
         };
-        let host_lists = [["a", "a", "a", "b", "c"], ["a", "a", "b", "c", "c"], ["a"; 5]];
+        let host_lists = [["a", "a", "a", "b", "c"], ["a", "a", "b", "c", "d"], ["a"; 5]];
         assert_eq!(host_lists.map(allows_cleanup), [false, true, true]);
     }
 }
