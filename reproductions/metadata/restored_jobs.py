@@ -31,6 +31,8 @@ def check_metadata_restore_leaves_no_job_branch(context):
         require_condition(job_branches, "the reversal has no branch")
         user_copy = f"{job_branches[0].rpartition('-')[0]}-copy"
         cluster.require_command("branch", "create", f"shop/{user_copy}", "--ttl", "2d")
+        # A reset returns only once the metadata backup has it, and so also the copy.
+        cluster.require_command("branch", "reset", f"shop/{USER_BRANCH}")
         if not context.should_inject_fault:
             command.communicate()
         command.kill()
