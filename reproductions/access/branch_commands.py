@@ -21,7 +21,13 @@ from reproductions.harness import (
     try_statement,
     wait_until,
 )
-from reproductions.support.access import CREATE_APPLICATION_ROLE, create_token, create_token_branch, replace_login
+from reproductions.support.access import (
+    CREATE_APPLICATION_ROLE,
+    commit_random_keys,
+    create_token,
+    create_token_branch,
+    replace_login,
+)
 from reproductions.support.databases import CLUSTER_FLAGS
 
 CREATE_ORDERS = "CREATE TABLE orders (id int); ALTER TABLE orders OWNER TO app"
@@ -209,7 +215,7 @@ def check_storage_limit_stops_and_resumes_token(context):
     """A token writes 5 MB of random data with a limit of 2 MB."""
     cluster, main_uri, token = start_shop(context, "--max-storage", "2MB")
     large_uri, small_uri = (create_token_branch(cluster, token, f"shop/{name}") for name in ("large", "small"))
-    run_query(large_uri, "CREATE TABLE keys AS SELECT gen_random_uuid() FROM generate_series(1, 320000)")
+    commit_random_keys(context, cluster, large_uri)
     cluster.require_command("gc", "shop")
     rows = {row["name"]: row for row in cluster.require_command(*token, "usage", "shop", "--by", "branch")}
     large_bytes = rows["shop/large"]["storage_bytes"]

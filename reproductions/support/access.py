@@ -5,7 +5,8 @@ import subprocess
 
 from psycopg.conninfo import make_conninfo
 
-from reproductions.harness import FIRST_PROXY_PORT, require_condition, try_query, wait_until
+from reproductions.harness import FIRST_PROXY_PORT, require_condition, run_statement, try_query, wait_until
+from reproductions.support.nodes import pause_processes
 from reproductions.support.stock import get_program_path
 
 APPLICATION_PASSWORD = "application-password"
@@ -44,6 +45,14 @@ def create_token_branch(cluster, token_flags, branch, *flags):
     """Return the URI of branch_owner."""
     cluster.require_command(*token_flags, "branch", "create", branch, *flags)
     return cluster.require_command(*token_flags, "uri", branch)["uri"]
+
+
+def commit_random_keys(context, cluster, uri):
+    """Commit 5 MB of random data. A running controller could measure its archived WAL first, and refuse the commit."""
+    connection = context.open_connection(uri)
+    with pause_processes(cluster.list_processes(*cluster.list_nodes("controller"))):
+        run_statement(connection, "CREATE TABLE keys AS SELECT gen_random_uuid() FROM generate_series(1, 320000)")
+    connection.close()
 
 
 def list_stopped_nodes(cluster):
