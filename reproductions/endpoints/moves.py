@@ -551,11 +551,16 @@ def check_writes_move_waits_for_drop_of_database_in_extended_protocol(context):
     run_query(uri, INSERT_SERIAL_ORDERS)
     target_uri = cluster.get_uri_with_database_password("shop/other")
     context.open_connection(make_conninfo(target_uri, dbname="sales")).execute("SELECT 1")
-    connection = context.open_connection(target_uri).pgconn
-    if context.should_inject_fault:
-        drop = start_thread(connection.exec_params, b"DROP DATABASE sales", [])
-    else:
-        drop = start_thread(connection.exec_, b"DROP DATABASE sales")
+    connection = context.open_connection(target_uri)
+
+    def drop_database():
+        with connection.lock:
+            if context.should_inject_fault:
+                connection.pgconn.exec_params(b"DROP DATABASE sales", [])
+            else:
+                connection.pgconn.exec_(b"DROP DATABASE sales")
+
+    drop = start_thread(drop_database)
     require_condition(wait_until(lambda: run_query(target_uri, LOCK_QUERY), 30), "DROP DATABASE has no lock")
     move = cluster.run_command(*MOVE_WRITES_TO_OTHER, timeout_seconds=90)
     drop.result()

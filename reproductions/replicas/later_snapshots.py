@@ -57,7 +57,8 @@ REQUESTS = (
 
 def read_last_value(connection, request):
     if isinstance(request, str):
-        return int(connection.pgconn.exec_(request.encode()).get_value(0, 0))
+        with connection.lock:
+            return int(connection.pgconn.exec_(request.encode()).get_value(0, 0))
     with connection.pipeline():
         cursors = [connection.execute(statement) for statement in request]
     return cursors[-1].fetchone()[0]

@@ -69,9 +69,10 @@ def check_slow_client_does_not_stop_replay(context):
     export.pgconn.send_query(b"COPY (SELECT id, repeat('x', 20000000) FROM orders) TO STDOUT")
 
     def read_export():
-        export.pgconn.get_result()
-        while export.pgconn.get_copy_data(0)[0] > 0:
-            pass
+        with export.lock:
+            export.pgconn.get_result()
+            while export.pgconn.get_copy_data(0)[0] > 0:
+                pass
 
     if not context.should_inject_fault:
         start_thread(read_export)

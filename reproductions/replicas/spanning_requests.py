@@ -33,7 +33,8 @@ IS_SLEEPING = "SELECT pid FROM pg_stat_activity WHERE wait_event = 'PgSleep'"
 
 def read_last_result(connection, statements):
     """Send the statements as one query string, and return the rows of the last, or a QueryFailure."""
-    result = connection.pgconn.exec_(statements.encode())
+    with connection.lock:
+        result = connection.pgconn.exec_(statements.encode())
     if result.error_message:
         return QueryFailure(None, format_text(result.error_message.decode()))
     return [(int(result.get_value(index, 0)),) for index in range(result.ntuples)]
