@@ -8,6 +8,6 @@
 
 **Fix.** That state is an error. The branch's start, and logins of `branch_owner`, fail until the record is repaired or the token is deleted.
 
-**Cost.** The token's expiry is not noticed meanwhile, so open sessions and other roles' passwords stay valid on a running server.
+**Cost.** An agent that has never decoded the grant [misses the token's expiry](bug-unknown-grant-ignores-limits.md), so open sessions and other roles' passwords stay valid on a running server.
 
 **Test.** `unknown_token_grant_removes_no_password`.
