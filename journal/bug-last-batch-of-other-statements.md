@@ -15,5 +15,6 @@ a subscription's transactions all had the statements of their audit trigger. The
 
 **Cost.** Each writing statement sums the statistics of up to 256 tables. A batch and the next transaction hash up to 1 MB of text, and each `UPDATE` or `DELETE` after a batch hashes its request, as before. Not measured by itself.
 
-**Tests.** `reversal_of_run_includes_last_batch_of_with_clause` and its siblings in `repairs/batch_statements`. `reversal_of_run_includes_last_batch_of_long_merge_with_trigger`
-is an expected failure; hashing each request only once would fix it, and is not built.
+**Tests.** `reversal_of_run_includes_last_batch_of_with_clause` and its siblings in `repairs/batch_statements`. `reversal_of_run_on_subscriber_keeps_transaction_after_last_batch`
+covers the subscription. `reversal_of_run_on_subscriber_includes_last_batch` is an expected failure: a subscription receives rows without their statement or connection,
+so its last batch looks like the application's next small transaction. [A later fix](bug-last-batch-of-long-request.md) hashes each request only once.

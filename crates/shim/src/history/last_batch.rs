@@ -5,6 +5,7 @@
 //! pooled connection's unrelated transactions out of the run, also if they share a trigger or a helper statement.
 
 use std::collections::BTreeSet;
+use std::ffi::c_char;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Mutex, MutexGuard};
@@ -17,12 +18,24 @@ use crate::postgres::{borrow_text, read_global, sys};
 
 /// Bounds the cost for each statement of a transaction that inserts into very many tables.
 const MAX_COUNTED_TABLES: usize = 256;
-/// Each statement hashes its whole request, which can have thousands of them.
+/// A longer nested text can be a script or a function's body, which each of its thousands of statements would hash again.
+const MAX_SHORT_TEXT_BYTES: usize = 8 << 10;
+/// Bounds the sum of those longer texts in one transaction.
 const MAX_HASHED_BYTES: usize = 1 << 20;
 
 /// What identifies the session's previous write transaction if that was a batch, or zero.
 static PREVIOUS_HASH: AtomicU64 = AtomicU64::new(0);
 static STATEMENTS: Mutex<Statements> = Mutex::new(Statements::new());
+
+/// The text of a client's protocol message.
+#[derive(Clone, Copy)]
+struct Request {
+    /// The next message can have the same address, so only both fields identify the text.
+    address: usize,
+    start_time: sys::TimestampTz,
+    length: usize,
+    hash: u64,
+}
 
 /// The writing statements of the current transaction.
 struct Statements {
@@ -31,7 +44,9 @@ struct Statements {
     has_previous_large_statement: bool,
     /// After a batch, it has all of them. Otherwise it begins with the one that reached a batch's row count.
     hashes: BTreeSet<u64>,
+    /// It counts only the nested texts that exceed `MAX_SHORT_TEXT_BYTES`.
     hashed_bytes: usize,
+    last_request: Option<Request>,
     /// The sum of the `UPDATE` and `DELETE` statements, also across savepoints.
     row_count: u64,
 }
@@ -43,7 +58,38 @@ impl Statements {
             has_previous_large_statement: false,
             hashes: BTreeSet::new(),
             hashed_bytes: 0,
+            last_request: None,
             row_count: 0,
+        }
+    }
+
+    /// Different requests share a nested statement, such as a cascade, and one request can have several. So the hash covers
+    /// both texts, but a request is read only once.
+    ///
+    /// # Safety
+    /// `source_text` is null or a C string.
+    unsafe fn hash_texts(&mut self, source_text: *const c_char) -> u64 {
+        let request_text = read_global!(debug_query_string);
+        // SAFETY: the function only reads a variable, and each text is null or a C string.
+        unsafe {
+            let (address, start_time) = (request_text.addr(), sys::GetCurrentStatementStartTimestamp());
+            self.last_request.take_if(|request| (request.address, request.start_time) != (address, start_time));
+            let request = *self.last_request.get_or_insert_with(|| {
+                let text = borrow_text(request_text);
+                Request { address, start_time, length: text.len(), hash: hash_statement(1, text) }
+            });
+            if source_text == request_text {
+                return request.hash;
+            }
+            // In the extended protocol, the request's own statement has a copy of the text.
+            let text = borrow_text(source_text);
+            if text.len() == request.length && text == borrow_text(request_text) {
+                return request.hash;
+            }
+            if text.len() > MAX_SHORT_TEXT_BYTES {
+                self.hashed_bytes += text.len();
+            }
+            hash_statement(request.hash, text)
         }
     }
 
@@ -91,11 +137,7 @@ pub unsafe fn record_query(query: *mut sys::QueryDesc) {
         if !is_large && !may_be_repeated && (!may_matter || statements.hashed_bytes > MAX_HASHED_BYTES) {
             return;
         }
-        // Different requests share a nested statement, such as a cascade, and one request can have several.
-        let texts = [read_global!(debug_query_string), sys::QueryDesc::sourceText.read_value(query)];
-        let texts = texts.map(|text| borrow_text(text));
-        let hash = texts.into_iter().fold(1, hash_statement);
-        statements.hashed_bytes += texts[0].len() + texts[1].len();
+        let hash = statements.hash_texts(sys::QueryDesc::sourceText.read_value(query));
         statements.hashes.insert(hash);
         if is_large {
             statements.large_hash = Some(hash);
