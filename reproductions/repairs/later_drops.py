@@ -129,17 +129,79 @@ def check_table_restore_before_move_names_exhausted_sequence(context):
     assert_equal(f"exhaustion in {warnings}", "has no value left" in str(warnings), context.should_inject_fault)
 
 
-@define_case(timeout_seconds=180)
-def check_table_restore_before_rebuild_and_rename_issues_no_id_again(context):
-    """The table is rebuilt with a new sequence. Trigger: it is renamed before its drop. Control: it keeps its name."""
+def rebuild_orders(shop):
+    shop.run_writes(
+        "CREATE TABLE new_orders (id serial, total int); DROP TABLE orders; ALTER TABLE new_orders RENAME TO orders"
+    )
+
+
+def restore_after_rebuild(context, change_table):
+    """Trigger: change_table(shop) follows the inserts into a rebuilt table. Control: only a drop does."""
     shop = start_shop(context, CREATE_ORDERS)
     target_time = get_target_time()
-    shop.run_writes(
-        """CREATE TABLE new_orders (id serial, total int); DROP TABLE orders; ALTER TABLE new_orders RENAME TO orders"""
-    )
+    rebuild_orders(shop)
     last_id = shop.insert_orders(500)
-    renamed_drop = "ALTER TABLE orders RENAME TO old_orders; DROP TABLE old_orders"
-    shop.run_writes(renamed_drop if context.should_inject_fault else "DROP TABLE orders")
+    if context.should_inject_fault:
+        change_table(shop)
+    shop.run_writes("DROP TABLE IF EXISTS orders")
     restore_orders_to_time(shop, target_time)
     next_id = shop.insert_orders(1)
     assert_true(next_id > last_id, f"{next_id=} {last_id=}")
+
+
+@define_case(timeout_seconds=180)
+def check_table_restore_before_rebuild_and_rename_issues_no_id_again(context):
+    """The table is rebuilt with a new sequence. Trigger: it is renamed before its drop. Control: it keeps its name."""
+    renamed_drop = "ALTER TABLE orders RENAME TO old_orders; DROP TABLE old_orders"
+    restore_after_rebuild(context, lambda shop: shop.run_writes(renamed_drop))
+
+
+@define_case(timeout_seconds=180)
+def check_table_restore_before_rebuild_and_restart_issues_no_id_again(context):
+    restore_after_rebuild(context, lambda shop: shop.run_writes("TRUNCATE orders RESTART IDENTITY"))
+
+
+@define_case(timeout_seconds=180)
+def check_table_restore_before_two_rebuilds_issues_no_id_again(context):
+    restore_after_rebuild(context, rebuild_orders)
+
+
+@define_case(timeout_seconds=180)
+def check_table_restore_before_rebuild_and_move_issues_no_id_again(context):
+    arguments = ("restore", "shop", "--at", "now", "--name", "next", "--route", "writes")
+    restore_after_rebuild(context, lambda shop: shop.cluster.require_command(*arguments))
+
+
+@define_case(timeout_seconds=180)
+def check_repair_of_drop_continues_after_ids_of_renamed_successor(context):
+    """The application creates the dropped table again. Trigger: the operator renames that one. Control: drops it."""
+    shop = start_shop(context, CREATE_ORDERS)
+    xid = commit_mistake(context, shop, "DROP TABLE orders")
+    repairs = (
+        lambda: shop.cluster.require_command("revert", "shop", "--xid", xid, "--apply"),
+        lambda: require_equal("exit_code", restore_table(shop, xid).exit_code, 0),
+    )
+    for index, repair_drop in enumerate(repairs):
+        shop.run_writes(
+            "DROP TABLE IF EXISTS orders",
+            f"CREATE TABLE orders (id int GENERATED ALWAYS AS IDENTITY (SEQUENCE NAME ids_{index}), total int)",
+        )
+        last_id = shop.insert_orders(500 * (index + 1))
+        rename = f"ALTER TABLE orders RENAME TO orders_{index}"
+        shop.run_writes(rename if context.should_inject_fault else "DROP TABLE orders")
+        repair_drop()
+        next_id = shop.insert_orders(1)
+        assert_true(next_id > last_id, f"{index=} {next_id=} {last_id=}")
+
+
+@define_case(timeout_seconds=180)
+def check_table_restore_ignores_corrected_setval_and_other_tables(context):
+    """Trigger: the sequence was at its maximum for a moment, and another table with more rows is dropped first."""
+    shop = start_shop(context, CREATE_ORDERS, "CREATE TABLE drafts (id serial, total int)")
+    target_time = get_target_time()
+    if context.should_inject_fault:
+        shop.insert_orders(5000, "drafts")
+        shop.run_writes("DROP TABLE drafts", f"SELECT setval('orders_id_seq', {2**31 - 1})")
+    shop.run_writes("SELECT setval('orders_id_seq', 100)", "DROP TABLE orders")
+    restore_orders_to_time(shop, target_time)
+    assert_equal("next_id", shop.insert_orders(1), 101)

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use branchline_metadata::records::{BranchRecord, DatabaseRecord};
 use branchline_revert::LaterDrops;
-use branchline_rpc::calls::history::ListSequenceRewinds;
+use branchline_rpc::calls::history::{ListSequenceRewinds, SequenceRewinds};
 use branchline_types::{ForkPoint, Lsn, Result, SequenceRewind};
 
 use crate::api::{HistoryEntry, HistoryQuery};
@@ -12,6 +12,8 @@ use crate::controller::Controller;
 use crate::{first_shard, history};
 
 const DROP_ACTION: &str = "DROP TABLE";
+/// Bounds a job's task if an application creates one table again and again.
+const MAX_SEQUENCES_PER_NAME: usize = 100;
 
 pub fn iterate_dropped_tables(entry: &HistoryEntry) -> impl Iterator<Item = String> {
     entry.changes.iter().filter(|change| change.action == DROP_ACTION).filter_map(|change| change.table.clone())
@@ -60,22 +62,44 @@ pub async fn describe_drops(
                 .map(|table| (table, (entry.xid, is_snapshot_source.then_some(Lsn(entry.lsn.0 - 1))))),
         );
     }
-    if result.xids.is_empty() {
-        return Ok(result);
-    }
     let logs = target.iter().map(|fork| (fork.branch, fork.position.lsn));
     let request = ListSequenceRewinds { branch: branch.id, shared_end: history::find_shared_log(logs, branch)? };
     let rewinds = first_shard::call_first_shard(controller, branch.id.get_database(), &request).await?;
+    let former_names = &rewinds.former_names.sequences;
+    result.lost_positions = list_extreme_positions(&rewinds, |rewind| vec![rewind.name_hash]);
+    result.former_name_positions = list_extreme_positions(&rewinds, |rewind| {
+        let build_key = |name_hash| (rewind.database_oid, rewind.sequence_oid, name_hash);
+        former_names.range(build_key(i64::MIN)..=build_key(i64::MAX)).map(|name| name.2).collect()
+    });
+    let mut sequence_counts = BTreeMap::new();
+    for &(database, sequence, name_hash) in former_names.iter().rev() {
+        let sequence_count = sequence_counts.entry((database, name_hash)).or_insert(0);
+        *sequence_count += 1;
+        if *sequence_count <= MAX_SEQUENCES_PER_NAME {
+            result.former_names.push((database, sequence, name_hash));
+        }
+    }
+    Ok(result)
+}
+
+/// Returns the lost positions under each name of `list_name_hashes`, in the form of `LaterDrops::lost_positions`.
+fn list_extreme_positions(
+    rewinds: &SequenceRewinds,
+    list_name_hashes: impl Fn(&SequenceRewind) -> Vec<i64>,
+) -> Vec<(u32, u32, i64, i64)> {
     // A name needs only its extreme positions, however often it was created again.
     let mut ranges = BTreeMap::new();
-    for (SequenceRewind { database_oid, sequence_oid, name_hash, last_value, .. }, _) in rewinds.positions {
+    for (rewind, _) in &rewinds.positions {
+        let SequenceRewind { database_oid, sequence_oid, last_value, .. } = *rewind;
         let shared_oid = if sequence_oid < rewinds.first_unshared_oid { sequence_oid } else { 0 };
-        let [min, max] = ranges.entry((database_oid, shared_oid, name_hash)).or_insert([last_value; 2]);
-        (*min, *max) = (last_value.min(*min), last_value.max(*max));
+        for name_hash in list_name_hashes(rewind) {
+            let [min, max] = ranges.entry((database_oid, shared_oid, name_hash)).or_insert([last_value; 2]);
+            (*min, *max) = (last_value.min(*min), last_value.max(*max));
+        }
     }
     let list_positions =
         |((database, oid, hash), range): (_, [i64; 2])| range.map(|value| (database, oid, hash, value));
-    result.lost_positions = ranges.into_iter().flat_map(list_positions).collect();
-    result.lost_positions.dedup();
-    Ok(result)
+    let mut positions = Vec::from_iter(ranges.into_iter().flat_map(list_positions));
+    positions.dedup();
+    positions
 }

@@ -1,5 +1,6 @@
 //! Later drops of a restored table's name that its OID does not lead to: that of a rebuilt or an already restored table, or one on
-//! the branch that has got `writes` since the target. The sequences of that table have issued values too.
+//! the branch that has got `writes` since the target. The sequences of that table have issued values too, and so has each
+//! other sequence that has fed a column of the same name since the target.
 
 use std::collections::BTreeMap;
 
@@ -9,6 +10,7 @@ use branchline_types::Lsn;
 use serde::{Deserialize, Serialize};
 use tokio_postgres::types::Type;
 
+use super::open_live_session;
 use super::plan::Plan;
 use crate::session::{Session, SqlResult};
 
@@ -23,6 +25,17 @@ const LIST_OWNED_SEQUENCES: &str =
     "SELECT json_build_array(seqrelid::int8, json_build_array(attname, seqincrement > 0), pg_sequence_last_value(seqrelid))::text
     FROM pg_sequence JOIN pg_depend ON (classid, objid, refclassid) = ('pg_class'::regclass, seqrelid, classid)
     JOIN pg_attribute ON (attrelid, attnum) = (refobjid, refobjsubid) WHERE attrelid = to_regclass($1)";
+
+/// Each of the sequences `$1` that a column owns, with its table, the hash of `SCHEMA.TABLE.COLUMN` and its own direction.
+const LIST_OWNING_COLUMNS: &str = "SELECT json_build_array(seqrelid::int8, format('%I.%I', nspname, relname),
+        hashtextextended(format('%I.%I.%I', nspname, relname, attname), 0), seqincrement > 0, last_value)::text
+    FROM pg_sequence JOIN pg_depend ON (classid, objid, refclassid) = ('pg_class'::regclass, seqrelid, classid)
+    JOIN pg_attribute ON (attrelid, attnum) = (refobjid, refobjsubid) JOIN pg_class c ON c.oid = attrelid
+    JOIN pg_namespace n ON n.oid = relnamespace, pg_get_sequence_data(seqrelid) WHERE seqrelid = ANY ($1)";
+
+/// The positions of those of the sequences `$1` that exist. If table `$2` exists, the restore is refused, and must wait for no lock.
+const LIST_LIVE_POSITIONS: &str = "SELECT last_value::text FROM pg_sequence, pg_get_sequence_data(seqrelid)
+    WHERE seqrelid = ANY ($1) AND is_called AND to_regclass($2) IS NULL";
 
 /// Returns the positions of the sequences that table `name` owns at `lsn`, for those of the same columns in `source`.
 async fn load_column_positions(
@@ -55,9 +68,47 @@ pub struct LaterDrops {
     pub lost_positions: Vec<(Oid, Oid, i64, i64)>,
     /// A drop can have removed the table without listing its name, so the positions count in any case.
     pub may_lack_names: bool,
+    /// Like `lost_positions`, but under each name that the sequence has lost. Those include the names of its columns.
+    #[serde(default)]
+    pub former_name_positions: Vec<(Oid, Oid, i64, i64)>,
+    /// The OIDs of a database and of a sequence, which can still exist, and the hash of a name that it has lost.
+    #[serde(default)]
+    pub former_names: Vec<(Oid, Oid, i64)>,
 }
 
 impl LaterDrops {
+    /// Makes each sequence of `plan` continue after the others that have had its column's name, whatever happened to them since.
+    async fn add_successor_values(
+        &self,
+        context: &JobContext,
+        source: &Session,
+        database: Oid,
+        plan: &mut Plan,
+    ) -> SqlResult<()> {
+        let oids = Vec::from_iter(plan.sequences.iter().map(|sequence| sequence.oid));
+        if oids.is_empty() || self.former_names.is_empty() {
+            return Ok(());
+        }
+        let columns: Vec<(Oid, String, i64, bool, i64)> =
+            source.query_json(LIST_OWNING_COLUMNS, &[(&oids, Type::OID_ARRAY)]).await?;
+        let live = open_live_session(context, database).await?;
+        for (oid, table, name_hash, is_ascending, last_value) in columns {
+            let names = self.former_names.iter().filter(|name| (name.0, name.2) == (database, name_hash));
+            let successors = Vec::from_iter(names.map(|name| name.1));
+            let mut values: Vec<i64> =
+                live.query_json(LIST_LIVE_POSITIONS, &[(&successors, Type::OID_ARRAY), (&table, Type::TEXT)]).await?;
+            // The sequence's own lost positions can include a mistaken `setval` that was corrected.
+            let positions = self.former_name_positions.iter();
+            let positions = positions.filter(|lost| (lost.0, lost.2) == (database, name_hash) && lost.1 != oid);
+            values.extend(positions.map(|lost| lost.3));
+            values.retain(|value| if is_ascending { *value >= last_value } else { *value <= last_value });
+            if let Some(sequence) = plan.sequences.iter_mut().find(|sequence| sequence.oid == oid) {
+                sequence.issued_values.extend(values);
+            }
+        }
+        Ok(())
+    }
+
     /// Adds the lost positions to `plan`, and returns warnings, unless each table's last drop is `examined_xid`. `source` is a
     /// session at the target.
     pub async fn add_issued_values(
@@ -68,6 +119,7 @@ impl LaterDrops {
         examined_xid: Option<u64>,
         plan: &mut Plan,
     ) -> SqlResult<Vec<String>> {
+        self.add_successor_values(context, source, database, plan).await?;
         let Some(xids) = self.xids.get(&source.database_name) else { return Ok(Vec::new()) };
         let query = "SELECT json_build_array(c.oid::regclass, nspname || '.' || relname)::text FROM pg_class c
             JOIN pg_namespace n ON n.oid = relnamespace
