@@ -15,4 +15,4 @@ The 4,000 statements took 0.17 to 0.23 s in a development build, and 10.7 to 11.
 **Cost.** A transaction that has written 20 rows, or that follows a batch, now hashes each of its writing requests, where it stopped after 1 MB. Not measured.
 
 **Tests.** In `repairs/batch_statements`, `reversal_of_run_includes_last_batch_of_long_merge_with_trigger` and `request_with_many_updates_takes_linear_time_after_batch` failed without the fix.
-`reversal_of_run_keeps_request_with_text_at_same_address` covers the key.
+`reversal_of_run_keeps_request_with_text_at_same_address` fails if the key is only the address.
