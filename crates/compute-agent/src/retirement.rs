@@ -25,10 +25,11 @@ pub async fn record_reader_pin(metadata: &Metadata, pin: &ReaderPinRecord) -> Re
     }
 }
 
-/// Does what the stop of a replaced server without readers does. A direct connection could otherwise block a reader.
+/// Does what the stop of a replaced server without readers does. A direct connection could otherwise block a reader,
+/// and a subscription's worker would keep the publisher's slot. The shim lets no restarted worker log in to a publisher.
 pub async fn terminate_other_clients(session: tokio_postgres::Client, reader_pids: Vec<i32>) {
     const QUERY: &str = "SELECT pg_terminate_backend(pid) FROM pg_stat_get_activity(NULL)
-        WHERE client_addr IS NOT NULL AND pid <> ALL ($1)";
+        WHERE client_addr IS NOT NULL AND pid <> ALL ($1) OR pid IN (SELECT pid FROM pg_stat_get_subscription(NULL))";
     sleep(MIN_LIFETIME).await;
     // It fails if the readers have finished, and the server has stopped.
     if let Err(error) = session.query_typed(QUERY, &[(&reader_pids, Type::INT4_ARRAY)]).await {

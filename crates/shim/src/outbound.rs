@@ -43,10 +43,15 @@ pub fn shut_down_revoked_sockets() {
     }
 }
 
+/// Returns false for the shim's own sockets, such as those to page servers.
+pub fn is_outbound_socket(descriptor: c_int) -> bool {
+    let inode = OUTBOUND_SOCKETS.lock().expect("a panic aborts").get(&descriptor).copied();
+    inode.is_some() && inode == find_socket_inode(descriptor)
+}
+
 /// Runs before each `send`, because a statement can outlast the branch's outbound access.
 pub fn shut_down_if_revoked(descriptor: c_int) {
-    let inode = OUTBOUND_SOCKETS.lock().expect("a panic aborts").get(&descriptor).copied();
-    if inode.is_some() && inode == find_socket_inode(descriptor) {
+    if is_outbound_socket(descriptor) {
         shut_down_revoked_sockets();
     }
 }

@@ -17,6 +17,7 @@ use branchline_session_protocol::REPLACEMENT_MESSAGE;
 
 use crate::agent_slots::is_agent_session;
 use crate::errors::{QUERY_CANCELED, raise_error};
+use crate::outbound::is_outbound_socket;
 use crate::postgres::{
     borrow_text, get_local_transaction_id, get_wait_event, has_fixed_snapshot, is_waiting_for_lock, read_global, sys,
 };
@@ -179,9 +180,10 @@ pub fn may_send(socket: c_int) -> bool {
     let port = read_global!(MyProcPort);
     // SAFETY: the port lives as long as the process.
     if port.is_null() || unsafe { sys::Port::sock.read_value(port) } != socket {
-        // A subscription's worker must neither confirm changes nor keep the publisher's slot.
+        // A subscription's worker must neither confirm changes nor acquire the publisher's slot. Its page requests must
+        // pass, because every reader of a page waits for the process that is fetching it.
         // SAFETY: it only reads a variable.
-        return !unsafe { sys::IsLogicalWorker() };
+        return !(unsafe { sys::IsLogicalWorker() } && is_outbound_socket(socket));
     }
     read_global!(MyBackendType) == sys::B_BACKEND && (HAS_ONLY_OLD_OUTPUT.get() || is_reader() || is_agent_session())
 }
