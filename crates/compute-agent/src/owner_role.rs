@@ -98,9 +98,17 @@ pub async fn create_owner_role(records: &Records, server: &Server, call: CreateO
     }
     let mut login = lock_login(records, branch, server).await?;
     let comment = format_login_comment(branch, grant_id, &password_id);
-    // Setting the same password again would change its salt, and open connections could then not move.
     if server.admin.get_role_comment(MARKER_ROLE_OID).await?.as_ref() == Some(&comment) {
-        return Ok(());
+        // The login can change its own password. `verifier` is the recorded one, so its salt is the same in each call.
+        let stored_verifier = server.admin.read_role_verifier(BRANCH_OWNER_ROLE).await?;
+        if stored_verifier.as_ref().map(Secret::expose_value) == Some(verifier.expose_value()) {
+            return Ok(());
+        }
+        let session = server.admin.open_session().await?;
+        return server
+            .admin
+            .execute_with_priority(&session, &build_password_change(BRANCH_OWNER_ROLE, &verifier))
+            .await;
     }
     // A delayed call must not replace the login of a later token.
     if !is_grant_valid(records, grant_id, false).await? {
