@@ -25,6 +25,16 @@ const WRITING_COMMANDS: &[&str] = &[
     "VACUUM",
 ];
 
+/// Unmanaged settings that stay on the command line of a promoted standby. No primary uses them, but base backups do.
+const STANDBY_ONLY_SETTINGS: &[&str] = &[
+    "archive_cleanup_command",
+    "max_standby_archive_delay",
+    "max_standby_streaming_delay",
+    "recovery_end_command",
+    "recovery_prefetch",
+    "wal_receiver_create_temp_slot",
+];
+
 /// # Safety
 /// `statement` is the parse tree of a utility statement.
 pub unsafe fn check_utility_statement(statement: *mut sys::Node) {
@@ -75,12 +85,18 @@ fn check_tablespace_location(location: &[u8]) {
     }
 }
 
-/// The command line overrides `postgresql.auto.conf`, so the statement would succeed and change nothing.
+/// The command line overrides `postgresql.auto.conf`, so `SET` would succeed and change nothing.
 unsafe fn check_system_setting(statement: *mut sys::VariableSetStmt) {
-    // SAFETY: the name is null for RESET ALL, and otherwise lives as long as the statement.
+    // SAFETY: the command's name is static. `SET` has a setting's name, which lives as long as the statement.
     unsafe {
+        if borrow_text(sys::GetCommandTagName(sys::CreateCommandTag(statement.cast()))) == b"RESET" {
+            return;
+        }
         let name = sys::VariableSetStmt::name.read_value(statement);
-        let setting = if name.is_null() { return } else { sys::find_option(name, false, true, sys::ERROR) };
+        if STANDBY_ONLY_SETTINGS.iter().any(|setting| borrow_text(name).eq_ignore_ascii_case(setting.as_bytes())) {
+            return;
+        }
+        let setting = sys::find_option(name, false, true, sys::ERROR);
         if !setting.is_null() && sys::config_generic::reset_source.read_value(setting) == sys::PGC_S_ARGV {
             let message = format!("parameter \"{}\" is managed by Branchline", borrow_text(name).escape_ascii());
             raise_error(sys::ERROR, CANT_CHANGE_RUNTIME_PARAM, message);
