@@ -295,6 +295,7 @@ declare_postgres_interface! {
         RELNAMENSP: c_int;
         RELOID: c_int;
         RESOURCE_RELEASE_AFTER_LOCKS: ResourceReleasePhase;
+        RM_BTREE_ID: RmgrId;
         RM_MAX_CUSTOM_ID: usize;
         RM_MIN_CUSTOM_ID: usize;
         RM_XLOG_ID: RmgrId;
@@ -373,6 +374,7 @@ declare_postgres_interface! {
         XACT_FLAGS_ACQUIREDACCESSEXCLUSIVELOCK: c_int;
         XACT_READ_COMMITTED: c_int;
         XACT_REPEATABLE_READ: c_int;
+        XLOG_BTREE_REUSE_PAGE: u8;
         XLOG_CHECKPOINT_SHUTDOWN: u8;
         XLOG_END_OF_RECOVERY: u8;
         XLR_RMGR_INFO_MASK: u8;
@@ -418,6 +420,7 @@ declare_postgres_interface! {
         HASH_CONTROL_SIZE = "sizeof(HASHCTL)";
         HASH_SCAN_SIZE = "sizeof(HASH_SEQ_STATUS)";
         HEADER_LENGTH_OFFSET = "offsetof(HeapTupleHeaderData, t_hoff)";
+        INDEX_BUILD_SCAN_METHOD_OFFSET = "offsetof(TableAmRoutine, index_build_range_scan)";
         INDEX_FORM_OFFSET = "offsetof(RelationData, rd_index)";
         INVALIDATED_RELATION_OFFSET = "offsetof(SharedInvalRelcacheMsg, relId)";
         INVALIDATION_SIZE = "sizeof(SharedInvalidationMessage)";
@@ -449,6 +452,7 @@ declare_postgres_interface! {
         RECENT_BUFFER_OFFSET = "offsetof(PrefetchBufferResult, recent_buffer)";
         RECORD_INFO_OFFSET = "offsetof(DecodedXLogRecord, header.xl_info)";
         RELATION_ACCESS_METHOD_OFFSET = "offsetof(RelationData, rd_tableam)";
+        RELATION_COPY_METHOD_OFFSET = "offsetof(TableAmRoutine, relation_copy_for_cluster)";
         RELATION_IS_TEMPORARY_OFFSET = "offsetof(RelationData, rd_islocaltemp)";
         RELATION_NEW_FILE_METHOD_OFFSET = "offsetof(TableAmRoutine, relation_set_new_filelocator)";
         RELATION_TRUNCATE_METHOD_OFFSET = "offsetof(TableAmRoutine, relation_nontransactional_truncate)";
@@ -457,6 +461,8 @@ declare_postgres_interface! {
         RELATION_NAME_OFFSET = "offsetof(FormData_pg_class, relname)";
         RELATION_SIZE = "sizeof(RelationData)";
         RELATION_TRIGGERS_OFFSET = "offsetof(RelationData, trigdesc)";
+        REUSE_HORIZON_OFFSET = "offsetof(xl_btree_reuse_page, snapshotConflictHorizon)";
+        REUSE_RECORD_SIZE = "SizeOfBtreeReusePage";
         RETURNED_HEAP_BLOCK_OFFSET = "offsetof(IndexScanDescData, xs_heaptid.ip_blkid)";
         RETURN_SET_INFO_SIZE = "sizeof(ReturnSetInfo)";
         RMGR_DATA_SIZE = "sizeof(RmgrData)";
@@ -566,6 +572,7 @@ declare_postgres_interface! {
         HeapTupleData {}
         HeapTupleHeaderData { t_infomask: uint16 }
         IndexAmRoutine { amgettuple: amgettuple_function, amendscan: amendscan_function }
+        IndexInfo { ii_Concurrent: bool }
         IndexOptInfo { indexoid: Oid }
         IndexScan { indexid: Oid }
         IndexScanDescData {
@@ -904,6 +911,7 @@ declare_postgres_interface! {
         fn GetFakeLSNForUnloggedRel() -> XLogRecPtr;
         fn GetFlushRecPtr(timeline: *mut TimeLineID) -> XLogRecPtr;
         fn GetHeapamTableAmRoutine() -> *const TableAmRoutine;
+        fn GetOldestNonRemovableTransactionId(relation: *mut RelationData) -> TransactionId;
         fn GetRecordedFreeSpace(relation: *mut RelationData, block: BlockNumber) -> usize;
         fn GetRedoRecPtr() -> XLogRecPtr;
         fn GetRunningTransactionData() -> *mut RunningTransactionsData;

@@ -243,6 +243,7 @@ pub const RECORDOID: Oid = 2249;
 pub const RELNAMENSP: c_int = 56;
 pub const RELOID: c_int = 57;
 pub const RESOURCE_RELEASE_AFTER_LOCKS: ResourceReleasePhase = 3;
+pub const RM_BTREE_ID: RmgrId = 11;
 pub const RM_MAX_CUSTOM_ID: usize = 255;
 pub const RM_MIN_CUSTOM_ID: usize = 128;
 pub const RM_XLOG_ID: RmgrId = 0;
@@ -321,6 +322,7 @@ pub const XACT_EVENT_PRE_PREPARE: XactEvent = 7;
 pub const XACT_FLAGS_ACQUIREDACCESSEXCLUSIVELOCK: c_int = 2;
 pub const XACT_READ_COMMITTED: c_int = 1;
 pub const XACT_REPEATABLE_READ: c_int = 2;
+pub const XLOG_BTREE_REUSE_PAGE: u8 = 208;
 pub const XLOG_CHECKPOINT_SHUTDOWN: u8 = 0;
 pub const XLOG_END_OF_RECOVERY: u8 = 144;
 pub const XLR_RMGR_INFO_MASK: u8 = 240;
@@ -363,6 +365,7 @@ pub const FUNCTION_INFO_SIZE: usize = 48;
 pub const HASH_CONTROL_SIZE: usize = 96;
 pub const HASH_SCAN_SIZE: usize = 32;
 pub const HEADER_LENGTH_OFFSET: usize = 22;
+pub const INDEX_BUILD_SCAN_METHOD_OFFSET: usize = 280;
 pub const INDEX_FORM_OFFSET: usize = 328;
 pub const INVALIDATED_RELATION_OFFSET: usize = 8;
 pub const INVALIDATION_SIZE: usize = 16;
@@ -394,6 +397,7 @@ pub const READ_STATE_SIZE: usize = 48;
 pub const RECENT_BUFFER_OFFSET: usize = 0;
 pub const RECORD_INFO_OFFSET: usize = 56;
 pub const RELATION_ACCESS_METHOD_OFFSET: usize = 320;
+pub const RELATION_COPY_METHOD_OFFSET: usize = 248;
 pub const RELATION_IS_TEMPORARY_OFFSET: usize = 32;
 pub const RELATION_NEW_FILE_METHOD_OFFSET: usize = 224;
 pub const RELATION_TRUNCATE_METHOD_OFFSET: usize = 232;
@@ -402,6 +406,8 @@ pub const RELATION_LOCATOR_OFFSET: usize = 0;
 pub const RELATION_NAME_OFFSET: usize = 4;
 pub const RELATION_SIZE: usize = 488;
 pub const RELATION_TRIGGERS_OFFSET: usize = 104;
+pub const REUSE_HORIZON_OFFSET: usize = 16;
+pub const REUSE_RECORD_SIZE: usize = 25;
 pub const RETURNED_HEAP_BLOCK_OFFSET: usize = 104;
 pub const RETURN_SET_INFO_SIZE: usize = 56;
 pub const RMGR_DATA_SIZE: usize = 64;
@@ -643,6 +649,10 @@ impl HeapTupleHeaderData {
 impl IndexAmRoutine {
     pub const amgettuple: Field<Self, amgettuple_function> = Field::new(168);
     pub const amendscan: Field<Self, amendscan_function> = Field::new(184);
+}
+
+impl IndexInfo {
+    pub const ii_Concurrent: Field<Self, bool> = Field::new(165);
 }
 
 impl IndexOptInfo {

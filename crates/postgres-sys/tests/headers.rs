@@ -23,7 +23,7 @@ const HEADERS: &str = "postgres.h access/genam.h access/relscan.h access/table.h
     access/nbtree.h access/relation.h access/tableam.h access/visibilitymap.h commands/proclang.h executor/spi_priv.h \
     nodes/miscnodes.h nodes/nodeFuncs.h optimizer/planner.h partitioning/partdesc.h plpgsql.h storage/freespace.h utils/catcache.h \
     commands/extension.h libpq/auth.h libpq/scram.h libpq/pqsignal.h storage/standby.h access/parallel.h utils/partcache.h catalog/storage.h postmaster/bgwriter.h catalog/storage_xlog.h utils/relfilenumbermap.h \
-    optimizer/plancat.h storage/sinval.h access/subtrans.h access/twophase.h";
+    optimizer/plancat.h storage/sinval.h access/subtrans.h access/twophase.h access/nbtxlog.h";
 
 /// Translates a Rust type such as `*mut *const c_char`. The empty string stands for no return type.
 fn translate_type(rust_type: &str) -> String {

@@ -72,6 +72,7 @@ pub fn install_hooks() -> Result<()> {
         reversal_markers::install_hooks()?;
         index_prefetch::install_hooks()?;
         bulk_writes::install_hooks()?;
+        crate::rewrite_conflicts::install_hooks()?;
         crate::branch_password::install_hooks()?;
         crate::unlogged::install_hooks()?;
         pipeline::configure_mode();

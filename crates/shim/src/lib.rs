@@ -77,6 +77,7 @@ mod restore_confinement;
 mod restrictions;
 mod retransmission;
 mod reversal_markers;
+mod rewrite_conflicts;
 mod route;
 mod scheduled_jobs;
 mod sequences;

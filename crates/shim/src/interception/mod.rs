@@ -17,7 +17,7 @@ use std::sync::atomic::Ordering::Relaxed;
 const MEMORY_PAGE_BYTES: usize = 4096;
 
 /// The supported ABI passes up to six integers or pointers in registers, and a callee ignores those that it lacks.
-type Function = unsafe extern "C" fn(usize, usize, usize, usize, usize, usize) -> usize;
+pub type Function = unsafe extern "C" fn(usize, usize, usize, usize, usize, usize) -> usize;
 
 pub struct Interception {
     pub symbol: &'static CStr,
