@@ -8,6 +8,7 @@ from reproductions.harness import (
     assert_equal,
     define_case,
     require_equal,
+    run_query,
     run_statement,
     try_statement,
 )
@@ -15,6 +16,10 @@ from reproductions.replicas.answers import is_conflict, start_database
 from reproductions.support.nodes import pause_processes
 from reproductions.support.sessions import BEGIN_REPORT
 
+CREATE_DOCUMENTS = """
+CREATE TABLE documents (id int PRIMARY KEY, body text);
+INSERT INTO documents SELECT id, string_agg(md5(id || ' ' || part), '')
+    FROM generate_series(1, 10) id, generate_series(1, 500) part GROUP BY id"""
 CREATE_ORDERS = """
 CREATE TABLE orders (id int, amount int) WITH (autovacuum_enabled = off);
 INSERT INTO orders SELECT generate_series(1, 1000), 1"""
@@ -27,6 +32,20 @@ def begin_report(context, uri):
     run_statement(report, BEGIN_REPORT)
     require_equal("the report is on a replica", run_statement(report, f"SELECT {IS_REPLICA}"), [(True,)])
     return report
+
+
+@define_case(timeout_seconds=120)
+def check_report_reads_toasted_value_after_concurrent_reindex(context):
+    """A row with a TOAST value changes after a report's snapshot. Trigger: REINDEX TABLE CONCURRENTLY. Control: REINDEX TABLE."""
+    database, uri = start_database(context, 1, CREATE_DOCUMENTS)
+    query = "SELECT md5(string_agg(body, '' ORDER BY id)) FROM documents"
+    expected = run_query(database.writes_uri, query)
+    report = begin_report(context, uri)
+    run_query(database.writes_uri, "UPDATE documents SET body = 'short' WHERE id = 1")
+    run_query(database.writes_uri, f"REINDEX TABLE {'CONCURRENTLY' * context.should_inject_fault} documents")
+    result = try_statement(report, query)
+    if not (context.should_inject_fault and is_conflict(result)):
+        assert_equal("digest in the report's snapshot", result, expected)
 
 
 def check_rewrite_during_pause(context, setup_statements, statements, query, expected):

@@ -491,6 +491,7 @@ declare_postgres_interface! {
         TRIGGER_DATA_SIZE = "sizeof(TriggerData)";
         TRIGGER_SIZE = "sizeof(Trigger)";
         TUPLE_HEADER_POINTER_OFFSET = "offsetof(HeapTupleData, t_data)";
+        TOAST_FETCH_METHOD_OFFSET = "offsetof(TableAmRoutine, relation_fetch_toast_slice)";
         TUPLE_DELETE_METHOD_OFFSET = "offsetof(TableAmRoutine, tuple_delete)";
         TUPLE_INSERT_METHOD_OFFSET = "offsetof(TableAmRoutine, tuple_insert)";
         TUPLE_INSERT_SPECULATIVE_METHOD_OFFSET = "offsetof(TableAmRoutine, tuple_insert_speculative)";
@@ -979,6 +980,7 @@ declare_postgres_interface! {
         fn RelationClose(relation: *mut RelationData);
         fn RelationGetFKeyList(relation: *mut RelationData) -> *mut List;
         fn RelationGetIndexAttrBitmap(relation: *mut RelationData, kind: c_uint) -> *mut Bitmapset;
+        fn RelationGetIndexList(relation: *mut RelationData) -> *mut List;
         fn RelationGetNumberOfBlocksInFork(relation: *mut RelationData, fork: ForkNumber) -> BlockNumber;
         fn RelationGetPartitionDesc(relation: *mut RelationData, must_omit_detached: bool) -> *mut PartitionDescData;
         fn RelationGetPartitionQual(relation: *mut RelationData) -> *mut List;
@@ -1028,6 +1030,7 @@ declare_postgres_interface! {
         fn TransactionIdIsInProgress(xid: TransactionId) -> bool;
         fn UnlockReleaseBuffer(buffer: c_int);
         fn UnregisterXactCallback(callback: XactCallback, argument: *mut c_void);
+        fn TransactionIdPrecedes(first: TransactionId, second: TransactionId) -> bool;
         fn WALReadFromBuffers(output: *mut c_char, lsn: XLogRecPtr, byte_count: usize, timeline: TimeLineID) -> usize;
         fn XLOGShmemSize() -> usize;
         fn XLogBeginInsert();

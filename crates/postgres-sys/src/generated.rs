@@ -436,6 +436,7 @@ pub const TABLE_PAGE_COUNT_OFFSET: usize = 96;
 pub const TRIGGER_DATA_SIZE: usize = 80;
 pub const TRIGGER_SIZE: usize = 88;
 pub const TUPLE_HEADER_POINTER_OFFSET: usize = 16;
+pub const TOAST_FETCH_METHOD_OFFSET: usize = 320;
 pub const TUPLE_DELETE_METHOD_OFFSET: usize = 192;
 pub const TUPLE_INSERT_METHOD_OFFSET: usize = 160;
 pub const TUPLE_INSERT_SPECULATIVE_METHOD_OFFSET: usize = 168;

@@ -66,10 +66,17 @@ pub unsafe fn read_xmax(row: *mut sys::HeapTupleData) -> sys::TransactionId {
 /// `row` is valid and committed, and `snapshot` is an MVCC snapshot.
 pub unsafe fn sees_insertion(snapshot: *mut sys::SnapshotData, row: *mut sys::HeapTupleData) -> bool {
     // SAFETY: the caller guarantees it.
+    unsafe { find_unfrozen_xmin(row).is_none_or(|xmin| !sys::XidInMVCCSnapshot(xmin, snapshot)) }
+}
+
+/// # Safety
+/// `row` is valid.
+pub unsafe fn find_unfrozen_xmin(row: *mut sys::HeapTupleData) -> Option<sys::TransactionId> {
+    // SAFETY: the caller guarantees it.
     unsafe {
         let header = locate_header(row);
         let flags = sys::HeapTupleHeaderData::t_infomask.read_value(header.cast());
         let xmin = header.add(sys::XMIN_OFFSET).cast::<sys::TransactionId>().read();
-        flags & sys::HEAP_XMIN_FROZEN == sys::HEAP_XMIN_FROZEN || !sys::XidInMVCCSnapshot(xmin, snapshot)
+        (flags & sys::HEAP_XMIN_FROZEN != sys::HEAP_XMIN_FROZEN).then_some(xmin)
     }
 }

@@ -34,6 +34,7 @@ impl SqlState {
 pub const ADMIN_SHUTDOWN: SqlState = SqlState::new(b"57P01");
 pub const CANNOT_CONNECT_NOW: SqlState = SqlState::new(b"57P03");
 pub const CANT_CHANGE_RUNTIME_PARAM: SqlState = SqlState::new(b"55P02");
+pub const DATA_CORRUPTED: SqlState = SqlState::new(b"XX001");
 pub const UNABLE_TO_CONNECT: SqlState = SqlState::new(b"08001");
 pub const FEATURE_NOT_SUPPORTED: SqlState = SqlState::new(b"0A000");
 pub const INSUFFICIENT_PRIVILEGE: SqlState = SqlState::new(b"42501");
@@ -54,6 +55,7 @@ pub const INDEX_CONFLICT: &str = "conflict with recovery: an index of the plan c
 pub const LAG_CONFLICT: &str = "the read replica cannot take a fresh snapshot, because its replay lags";
 pub const PARTITION_CONFLICT: &str = "conflict with recovery: a table has lost a partition that this snapshot has";
 pub const RESTORE_CONFLICT: &str = "conflict with recovery: this snapshot is from during the restore of a table";
+pub const TOAST_CONFLICT: &str = "conflict with recovery: a rebuilt TOAST index lacks a value of this snapshot";
 pub const REPLAY_CONFLICT: &str = "the page needs a WAL record that the read replica is still replaying";
 
 /// The routine field of the errors that Branchline causes.
@@ -155,10 +157,10 @@ pub fn find_pending_interrupt() -> Option<SqlState> {
 
 /// `ErrorContextCallback`.
 #[repr(C)]
-struct ContextCallback {
-    previous: *mut ContextCallback,
-    callback: extern "C" fn(*mut c_void),
-    argument: *mut c_void,
+pub struct ContextCallback {
+    pub previous: *mut ContextCallback,
+    pub callback: extern "C" fn(*mut c_void),
+    pub argument: *mut c_void,
 }
 
 /// Makes the coming I/O error the statement's cancellation, before an exception handler sees it. The error's jump, or the end

@@ -5,7 +5,8 @@ use std::cell::Cell;
 use branchline_session_protocol::{ErrorMark, INTERNAL_STATEMENT, REPLACEMENT_MESSAGE, encode_error};
 
 use crate::errors::{
-    INDEX_CONFLICT, LAG_CONFLICT, PARTITION_CONFLICT, REPLAY_CONFLICT, RESTORE_CONFLICT, find_field, has_field,
+    INDEX_CONFLICT, LAG_CONFLICT, PARTITION_CONFLICT, REPLAY_CONFLICT, RESTORE_CONFLICT, TOAST_CONFLICT, find_field,
+    has_field,
 };
 use crate::postgres::{has_transaction_id, sys};
 use crate::server::find_server;
@@ -90,7 +91,7 @@ pub fn amend_error(body: &[u8], has_cursors: impl FnOnce() -> bool) -> Option<Ve
 fn is_repeatable_conflict(body: &[u8]) -> bool {
     let is_shim_conflict = has_field(body, b"C40001")
         && (find_field(body, b"D") == REPLAY_CONFLICT.as_bytes()
-            || [INDEX_CONFLICT, LAG_CONFLICT, PARTITION_CONFLICT, RESTORE_CONFLICT]
+            || [INDEX_CONFLICT, LAG_CONFLICT, PARTITION_CONFLICT, RESTORE_CONFLICT, TOAST_CONFLICT]
                 .map(str::as_bytes)
                 .contains(&find_field(body, b"M")));
     let routine = find_field(body, b"R");

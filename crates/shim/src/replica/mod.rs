@@ -10,3 +10,4 @@ pub mod restrictions;
 pub mod simple_expressions;
 pub mod sizes;
 pub mod tables;
+mod toast;

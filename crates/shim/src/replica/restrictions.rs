@@ -37,6 +37,7 @@ pub fn install_hooks() -> Result<()> {
     super::indexes::install_hooks();
     super::later_snapshots::install_hooks()?;
     super::orphaned_locks::install_hook();
+    super::toast::install_hook()?;
     crate::session_state::map_announcement_flags()?;
     intercept_builtins(BUILTINS)?;
     intercept_builtins(super::sizes::BUILTINS)
