@@ -21,12 +21,14 @@ use crate::interception::{Call, Interception, define_interceptions};
 use crate::postgres::sys::{self, SnapshotData};
 use crate::postgres::{allocate_text, borrow_text};
 use crate::server::get_server;
+use crate::wal_sender::command::get_command;
 
 static BUILTINS: &[Interception] = define_interceptions!(export_snapshot => [pg_export_snapshot]);
 static SUFFIX: OnceLock<String> = OnceLock::new();
 
-/// The number of hyphens in a name of PostgreSQL's, which a WAL sender still exports.
+/// The number of hyphens in a name of PostgreSQL's.
 const STOCK_HYPHEN_COUNT: usize = 2;
+const MIN_STOCK_NAME_LENGTH: usize = "00000000-00000000-1".len();
 const INCOMPLETE_ENDING: &str = "sof:1\nrec:1\n";
 /// PostgreSQL ignores what follows the field `rec`.
 const REPAIRED_ENDING: &str = "rec:1\nsof:1\n";
@@ -94,6 +96,24 @@ fn export_snapshot(call: Call) -> usize {
     }
 }
 
+/// Returns what replaces the `DataRow` with `body`, if that has the name of a new slot's snapshot.
+pub fn amend_slot_row(body: &[u8]) -> Option<Vec<u8>> {
+    get_command().filter(|command| command.starts_with("CREATE_REPLICATION_SLOT"))?;
+    let suffix = SUFFIX.get()?.as_bytes();
+    // The column count, the slot's name and its LSN precede the snapshot's name, which can be null.
+    let (_, columns) = split_column(body.get(size_of::<u16>()..)?)?;
+    let (_, columns) = split_column(columns)?;
+    let (name, later_columns) = split_column(columns)?;
+    let length = ((name.len() + suffix.len()) as u32).to_be_bytes();
+    Some([&body[..body.len() - columns.len()], &length, name, suffix, later_columns].concat())
+}
+
+/// Returns the first value of `columns` and the other columns, or `None` if that value is null.
+fn split_column(columns: &[u8]) -> Option<(&[u8], &[u8])> {
+    let (length, rest) = columns.split_first_chunk()?;
+    rest.split_at_checked(i32::from_be_bytes(*length).try_into().ok()?)
+}
+
 /// Returns the name in a `SET TRANSACTION SNAPSHOT`.
 unsafe fn find_imported_name(plan: *mut sys::PlannedStmt) -> Option<*mut c_char> {
     // SAFETY: a node starts with its tag. The grammar gives this statement one string, and only `RESET ALL` no name.
@@ -124,7 +144,9 @@ pub unsafe fn resolve_imported_name(plan: *mut sys::PlannedStmt) -> *mut sys::Pl
             find_imported_name(copy).expect("the copy is equal").add(stock_name.len()).write(0);
             return copy;
         }
-        if get_server().is_replica() || name.iter().filter(|&&byte| byte == b'-').count() > STOCK_HYPHEN_COUNT {
+        // PostgreSQL reports a malformed name itself.
+        let hyphen_count = name.iter().filter(|&&byte| byte == b'-').count();
+        if get_server().is_replica() || (hyphen_count >= STOCK_HYPHEN_COUNT && name.len() >= MIN_STOCK_NAME_LENGTH) {
             let message = format!(
                 "snapshot \"{}\" was not exported by this server: export and import it on an endpoint with at most one \
                  replica, and export it again after a swap or a failover",

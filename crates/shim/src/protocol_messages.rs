@@ -8,6 +8,7 @@ pub const ERROR_RESPONSE: u8 = b'E';
 pub const READY_FOR_QUERY: u8 = b'Z';
 pub const NOTICE_RESPONSE: u8 = b'N';
 pub const COMMAND_COMPLETE: u8 = b'C';
+pub const DATA_ROW: u8 = b'D';
 pub const COPY_BOTH_RESPONSE: u8 = b'W';
 pub const COPY_DONE: u8 = b'c';
 

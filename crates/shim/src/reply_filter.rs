@@ -10,9 +10,9 @@ use branchline_session_protocol::ErrorMark;
 
 use crate::errors::{amend_unlogged_io_error, has_field, is_raised_by_shim};
 use crate::postgres::sys;
-use crate::protocol_messages::{ERROR_RESPONSE, NOTICE_RESPONSE, READY_FOR_QUERY, replace_put_message};
+use crate::protocol_messages::{DATA_ROW, ERROR_RESPONSE, NOTICE_RESPONSE, READY_FOR_QUERY, replace_put_message};
 use crate::replica::later_snapshots;
-use crate::{partial_requests, replies};
+use crate::{exported_snapshots, partial_requests, replies};
 
 /// `DataRow`, `CopyData`, `CommandComplete`, `PortalSuspended`, `FunctionCallResponse`, `RowDescription`,
 /// `ParameterDescription` and `NoData`.
@@ -46,7 +46,8 @@ unsafe extern "C" fn put_message(tag: c_char, body: *const c_char, length: usize
         tag if RESULT_TAGS.contains(&tag) && !matches!(body, b"COMMIT\0" | b"ROLLBACK\0") => replies::check_result(),
         _ => {}
     }
-    let result = send_message(tag, body);
+    let slot_row = if tag as u8 == DATA_ROW { exported_snapshots::amend_slot_row(body) } else { None };
+    let result = send_message(tag, slot_row.as_deref().unwrap_or(body));
     later_snapshots::observe_reply(tag as u8, body);
     result
 }
