@@ -204,7 +204,9 @@ pub async fn delete_branch(
         let branch = names::find_branch(controller, &database, name).await?;
         caller.check_owner(&branch)?;
         controller.require_verified_clock().await?;
-        Ok((build_deletion(controller, &database, &branch).await?, branch.id))
+        let deletion = build_deletion(controller, &database, &branch).await?;
+        controller.clock.require_agreement()?;
+        Ok((deletion, branch.id))
     };
     let branch = request.commit_once(controller, "delete", build_transaction).await?;
     computes::wait_for_stop(controller, &branch).await;

@@ -122,14 +122,15 @@ impl Controller {
         Ok(time)
     }
 
-    /// Call it before storing a time after which data is destroyed.
+    /// Call it before storing a time after which data is destroyed. A clock can step during a later wait, so a caller that
+    /// waits before it reads the time also calls [`ClusterClock::require_agreement`] directly after that read.
     pub async fn require_verified_clock(&self) -> Result<()> {
         if !self.has_verified_clock.load(Ordering::Relaxed) {
             self.wait_for_clocks()
                 .await
                 .add_context(|| "this controller has not verified its clock since its start")?;
         }
-        Ok(())
+        retry_until_timeout(CLOCK_TIMEOUT, || async { self.clock.require_agreement() }).await
     }
 
     /// Waits briefly for the first probes, before which only the local clock is known.

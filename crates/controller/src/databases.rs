@@ -226,6 +226,7 @@ pub async fn update_database(
             let advance = controller.metadata.get_record::<HorizonAdvanceRecord>(&database.id).await?;
             transaction = transaction.require_current(&database.id, advance.as_ref());
             let now = controller.clock.get_time();
+            controller.clock.require_agreement()?;
             let kept_duration = current.get_cleanup_retention(now);
             database.history_start = current.history_start.max(now - kept_duration);
             let previous = PreviousRetention { seconds: kept_duration.as_secs(), expires_at: now + UNDO_WINDOW };

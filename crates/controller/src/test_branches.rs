@@ -80,7 +80,11 @@ async fn build_replacement(
     check_test_branch(controller, database, previous).await?;
     controller.require_verified_clock().await?;
     branches::validate_creation(options, owner.is_some())?;
-    let (deletion, source) = tokio::try_join!(branches::build_tombstone(controller, database, previous), source)?;
+    let build_tombstone = async {
+        let tombstone = branches::build_tombstone(controller, database, previous).await?;
+        controller.clock.require_agreement().map(|()| tombstone)
+    };
+    let (deletion, source) = tokio::try_join!(build_tombstone, source)?;
     // Each of the two would reset from the other.
     if options.replace
         && source.branch.id != previous.id
@@ -160,6 +164,9 @@ pub async fn create_branch(
                 (transaction.put_record(&branch), branch.id)
             }
         };
+        if options.ttl_seconds.is_some() {
+            controller.clock.require_agreement()?;
+        }
         let change = LimitedChange { added: id, removed: previous.map(|previous| previous.id) };
         Ok((token_limits::add_limits(controller, caller, transaction, change).await?, change))
     };
@@ -284,8 +291,10 @@ pub async fn undelete_branch(
         let mut expires_at = branch.expires_at.filter(|expires_at| *expires_at > now);
         if let (None, Some(owner)) = (expires_at, &branch.owner) {
             let record = controller.metadata.get_record::<TokenRecord>(owner).await?;
-            expires_at =
-                record.and_then(|record| Some(now + Duration::from_secs(record.token.max_branch_ttl_seconds?)));
+            if let Some(ttl_seconds) = record.and_then(|record| record.token.max_branch_ttl_seconds) {
+                controller.require_verified_clock().await?;
+                expires_at = Some(controller.clock.get_time() + Duration::from_secs(ttl_seconds));
+            }
         }
         let mut restored = BranchRecord { name: new_name.into(), deleted_at: None, expires_at, ..branch.value.clone() };
         // Meanwhile, its parent was replaced from one of its descendants.

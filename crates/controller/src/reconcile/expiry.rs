@@ -160,6 +160,8 @@ pub async fn expire_branches(controller: &Controller, database: DatabaseId, now:
                 metadata.commit_transaction(branches::delete_branch_records(transaction, &branch.id)).await?;
             } else if is_expired(branch, now) {
                 match branches::build_deletion(controller, &database, branch).await {
+                    // A slow clock would shorten the undelete window.
+                    Ok(_) if controller.clock.require_agreement().is_err() => {}
                     Ok(transaction) => drop(metadata.commit_transaction(transaction).await?),
                     Err(error) if error.is_retryable() => return Err(error),
                     Err(error) => tracing::debug!(%error, "an expired branch stays"),

@@ -43,7 +43,9 @@ pub async fn run_probes(controller: &Arc<Controller>, leadership: &Arc<Leadershi
         } else {
             controller.observations.blocked_addresses.lock().clear();
         }
-        for node in controller.nodes.list_records(&()) {
+        let nodes = controller.nodes.list_records(&());
+        controller.clock.retain_samples(nodes.iter().map(|node| &node.value));
+        for node in nodes {
             if is_leader && node.is_eligible_for(NodeRole::PageServer) && has_storage_fault(&node) {
                 let node = node.clone();
                 comparisons.start_step(node.name.clone(), |controller| async move {
@@ -62,7 +64,7 @@ pub async fn run_probes(controller: &Arc<Controller>, leadership: &Arc<Leadershi
             probes.start_step(node.name.clone(), |controller| async move {
                 let mut changed = NodeRecord { is_reachable: false, ..node.value.clone() };
                 if let Some(reply) = probe_node(&controller, &node.name).await {
-                    controller.clock.record_sample(reply.name, reply.time);
+                    controller.clock.record_sample(&node, reply.time);
                     changed.is_reachable = true;
                     changed.faults = list_faults(reply.links, &node.faults);
                 } else {
