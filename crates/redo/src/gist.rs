@@ -19,7 +19,7 @@ const ROOT_BLOCK: u32 = 0;
 // Page flags.
 const IS_LEAF: u16 = 0x01;
 const IS_DELETED: u16 = 0x02;
-/// Nothing reads this flag, and minor releases differ in when they set it. Redo never does.
+/// Only `wal_consistency_checking` reads this flag. A primary sets it in a vacuum, and stock redo also for `DELETE`.
 pub const HAD_TUPLES_DELETED: u16 = 0x04;
 const MUST_FOLLOW_RIGHT: u16 = 0x08;
 pub const HAS_DEAD_ITEMS: u16 = 0x10;
@@ -82,12 +82,19 @@ fn update_tuples(page: &mut Page, delta: &Delta) -> Result<()> {
         return replace_item(page, reader.read_value()?, read_index_tuple(&mut reader)?);
     }
     delete_items(page, reader.read_array(deleted_count.into())?)?;
+    if deleted_count > 0 {
+        update_special(page, |special: &mut Special| {
+            if special.flags & IS_LEAF != 0 {
+                special.flags |= HAD_TUPLES_DELETED;
+            }
+        })?;
+    }
     append_index_tuples(page, reader.get_remaining())
 }
 
 fn delete_dead_tuples(page: &mut Page, delta: &Delta) -> Result<()> {
     delete_logged_dead_tuples(page, delta)?;
-    update_special(page, |special: &mut Special| special.flags &= !HAS_DEAD_ITEMS)
+    update_special(page, |special: &mut Special| special.flags = special.flags & !HAS_DEAD_ITEMS | HAD_TUPLES_DELETED)
 }
 
 fn build_split_page(page: &mut Page, delta: &Delta) -> Result<()> {

@@ -41,12 +41,10 @@ fn list_logged_forks(relations: &RelationSet) -> BTreeMap<RelationFork, u32> {
     relations.iterate_forks().filter(|(file, _)| is_logged(file)).collect()
 }
 
-/// Hides unused bytes, the GiST flag that minor releases disagree on, and the effects of data checksums.
+/// Hides unused bytes and the effects of data checksums.
 fn mask_page(page: &Page, fork: Fork, has_checksums: bool) -> Page {
     const CHECKSUM: std::ops::Range<usize> = 8..10;
     const ALL_VISIBLE_FLAG: u16 = 0x4;
-    const GIST_TUPLES_DELETED_FLAG: u8 = 0x4;
-    const GIST_PAGE_ID: [u8; 2] = [0x81, 0xFF];
     const BRIN_RANGE_MAP_PAGE_ID: [u8; 2] = [0x92, 0xF0];
     let mut page = *page;
     if has_checksums {
@@ -67,8 +65,6 @@ fn mask_page(page: &Page, fork: Fork, has_checksums: bool) -> Page {
             let end = page.get_item_range(offset_number).map_or(0, |item| item.end);
             page[end..align_to_eight(end)].fill(0);
         }
-    } else if page.ends_with(&GIST_PAGE_ID) {
-        page[PAGE_SIZE - 4] &= !GIST_TUPLES_DELETED_FLAG;
     }
     page
 }
