@@ -1028,6 +1028,7 @@ declare_postgres_interface! {
         fn SysCacheGetAttrNotNull(cache: c_int, row: *mut HeapTupleData, column: AttrNumber) -> Datum;
         fn TransactionIdIsCurrentTransactionId(xid: TransactionId) -> bool;
         fn TransactionIdIsInProgress(xid: TransactionId) -> bool;
+        fn TransactionStartedDuringRecovery() -> bool;
         fn UnlockReleaseBuffer(buffer: c_int);
         fn UnregisterXactCallback(callback: XactCallback, argument: *mut c_void);
         fn TransactionIdPrecedes(first: TransactionId, second: TransactionId) -> bool;

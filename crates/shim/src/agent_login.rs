@@ -42,6 +42,7 @@ fn begin_login(mask: *const libc::sigset_t) {
     {
         return;
     }
+    crate::session_state::clear_announcement_flag();
     // SAFETY: the port lives as long as the process, and both fields are null or C strings.
     let [host, user] =
         [sys::Port::remote_host, sys::Port::user_name].map(|field| unsafe { borrow_text(field.read_value(port)) });

@@ -153,7 +153,11 @@ impl SharedServer {
 
     /// A promotion ends the role.
     pub fn is_replica(&self) -> bool {
-        self.get_read_rounds().is_enabled.load(SeqCst) != 0 && !self.is_primary()
+        self.has_started_as_replica() && !self.is_primary()
+    }
+
+    pub fn has_started_as_replica(&self) -> bool {
+        self.get_read_rounds().is_enabled.load(SeqCst) != 0
     }
 
     pub fn get_read_rounds(&self) -> &ReadRounds {

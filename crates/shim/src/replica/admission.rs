@@ -54,8 +54,12 @@ pub fn begin_login() {
         raise_error(sys::FATAL, FEATURE_NOT_SUPPORTED, "a read replica accepts no replication connection".to_owned());
     }
     IS_REPLICA_SESSION.set(true);
-    crate::session_state::clear_announcement_flag();
     hold_back_input();
+}
+
+/// It stays true after a promotion.
+pub fn is_replica_session() -> bool {
+    IS_REPLICA_SESSION.get()
 }
 
 /// Runs after `byte_count` bytes were received for `socket`. With `has_loan`, they can come from another socket.

@@ -12,11 +12,11 @@ use std::sync::OnceLock;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 
+use super::restrictions::needs_snapshot_checks;
 use crate::catalog_scan::{locate_columns, scan_catalog, sees_insertion};
 use crate::errors::{INDEX_CONFLICT, INTERNAL_ERROR, SERIALIZATION_FAILURE, raise_error};
 use crate::postgres::sys::{self, ErrorData, FormData_pg_index, List, PlanState, RelOptInfo, SnapshotData};
 use crate::postgres::{allocate_text, borrow_text};
-use crate::server::get_server;
 
 static NEXT_HOOKS: OnceLock<(sys::planner_hook_type, sys::get_relation_info_hook_type)> = OnceLock::new();
 /// A plan of this transaction lacks an index that later snapshots can use.
@@ -104,7 +104,7 @@ pub unsafe fn amend_report(report: *mut ErrorData) {
     unsafe {
         let message = ErrorData::message.read_value(report);
         if CURRENT_STEP.get().is_some()
-            && get_server().is_replica()
+            && needs_snapshot_checks()
             && ErrorData::sqlerrcode.read_value(report) == INTERNAL_ERROR.0
             && borrow_text(message).starts_with(b"could not open relation with OID")
         {
@@ -126,7 +126,7 @@ unsafe extern "C" fn plan_query(
     let next_hook = NEXT_HOOKS.get().and_then(|hooks| hooks.0).unwrap_or(sys::standard_planner);
     // SAFETY: this is the sequence of a function's `SET` clause, which an abort also ends.
     unsafe {
-        if !get_server().is_replica() {
+        if !needs_snapshot_checks() {
             return next_hook(query, text, cursor_options, parameters);
         }
         super::restrictions::make_sequence_read_prunable();
@@ -149,7 +149,7 @@ unsafe extern "C" fn omit_later_indexes(
     // SAFETY: the arguments are PostgreSQL's, and `indexlist` is null or a list of pointers.
     unsafe {
         let mut list = RelOptInfo::indexlist.read_value(relation);
-        if get_server().is_replica() && !list.is_null() && sys::ActiveSnapshotSet() {
+        if needs_snapshot_checks() && !list.is_null() && sys::ActiveSnapshotSet() {
             for position in (0..List::length.read_value(list)).rev() {
                 let index = *List::elements.read_value(list).cast::<*mut sys::IndexOptInfo>().add(position as usize);
                 let state = read_index_state(sys::IndexOptInfo::indexoid.read_value(index), sys::GetActiveSnapshot());

@@ -62,9 +62,24 @@ unsafe extern "C" fn check_access_mode(
 /// Raises an error on a replica.
 pub fn refuse_action(action: &str) {
     if get_server().is_replica() {
-        let message = format!("cannot {action} on {}", describe_replica());
-        raise_error(sys::ERROR, FEATURE_NOT_SUPPORTED, message);
+        raise_refusal(action);
     }
+}
+
+fn raise_refusal(action: &str) -> ! {
+    raise_error(sys::ERROR, FEATURE_NOT_SUPPORTED, format!("cannot {action} on {}", describe_replica()))
+}
+
+/// Tells whether the primary's commands can have ignored this transaction's snapshots and locks. A promotion does not undo that.
+///
+/// A parallel worker or an importing transaction can begin after the promotion, with a snapshot from before it.
+pub fn needs_snapshot_checks() -> bool {
+    // SAFETY: the functions only read this process's variables, and an active snapshot is live.
+    let has_replica_snapshot = || unsafe {
+        sys::TransactionStartedDuringRecovery()
+            || (sys::ActiveSnapshotSet() && sys::SnapshotData::takenDuringRecovery.read_value(sys::GetActiveSnapshot()))
+    };
+    get_server().is_replica() || (get_server().has_started_as_replica() && has_replica_snapshot())
 }
 
 fn describe_replica() -> String {
@@ -98,7 +113,7 @@ fn read_sequence(call: Call) -> usize {
 /// # Safety
 /// The executor has started `query`.
 pub unsafe fn check_query(query: *mut sys::QueryDesc) {
-    if !get_server().is_replica() {
+    if !needs_snapshot_checks() {
         return;
     }
     // SAFETY: the query is live. Its range table is null, or a list of pointers to its entries.
@@ -129,15 +144,15 @@ pub unsafe fn check_query(query: *mut sys::QueryDesc) {
 pub unsafe fn check_utility_statement(statement: *mut sys::Node) {
     // SAFETY: a node starts with its tag. `COPY` runs in a transaction, and takes at least this lock itself.
     unsafe {
-        if !get_server().is_replica() || statement.cast::<sys::NodeTag>().read() != sys::T_CopyStmt {
+        if statement.cast::<sys::NodeTag>().read() != sys::T_CopyStmt {
             return;
         }
         let is_external = !sys::CopyStmt::filename.read_value(statement.cast()).is_null();
         if is_external && !crate::session_state::announce_external_effect() {
-            refuse_action("use a file or a program while the gateway is unreachable,");
+            raise_refusal("use a file or a program while the gateway is unreachable,");
         }
         let name = sys::CopyStmt::relation.read_value(statement.cast());
-        if name.is_null() {
+        if name.is_null() || !needs_snapshot_checks() {
             return;
         }
         let table = sys::RangeVarGetRelidExtended(name, sys::AccessShareLock, 0, None, std::ptr::null_mut());

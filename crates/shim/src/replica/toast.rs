@@ -9,12 +9,12 @@ use std::ffi::c_void;
 
 use branchline_types::Result;
 
+use super::restrictions::needs_snapshot_checks;
 use crate::catalog_scan::find_unfrozen_xmin;
 use crate::errors::{ContextCallback, DATA_CORRUPTED, INTERNAL_ERROR, SERIALIZATION_FAILURE, TOAST_CONFLICT};
 use crate::interception::{Call, Interception, define_interceptions, intercept_method};
 use crate::postgres::sys::{self, List, RelationData};
 use crate::postgres::{allocate_text, read_global};
-use crate::server::get_server;
 
 static METHODS: &[Interception] = define_interceptions!(fetch_value => [relation_fetch_toast_slice]);
 
@@ -49,7 +49,7 @@ extern "C" fn convert_to_conflict(toast_table: *mut c_void) {
         if ![DATA_CORRUPTED.0, INTERNAL_ERROR.0].contains(&sys::geterrcode())
             || read_global!(CritSectionCount) != 0
             || read_global!(InterruptHoldoffCount) != 0
-            || !get_server().is_replica()
+            || !needs_snapshot_checks()
         {
             return;
         }

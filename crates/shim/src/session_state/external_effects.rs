@@ -14,7 +14,6 @@ use crate::errors::has_field;
 use crate::postgres::sys::{self, PQcommMethods};
 use crate::postgres::{find_client_socket, read_global};
 use crate::protocol_messages::NOTICE_RESPONSE;
-use crate::server::get_server;
 
 const DELIVERY_TIMEOUT: Duration = Duration::from_secs(10);
 const POLL_INTERVAL: Duration = Duration::from_millis(1);
@@ -51,9 +50,9 @@ pub fn clear_announcement_flag() {
     set_own_flag(false);
 }
 
-/// Runs once the client is known to be a gateway.
+/// Runs once the client is known to be a gateway. For that gateway, a replica's backend stays one after a promotion.
 pub fn require_announcement() {
-    set_own_flag(true);
+    set_own_flag(crate::replica::admission::is_replica_session());
 }
 
 fn count_unacknowledged_bytes(socket: c_int) -> Option<c_int> {
@@ -80,7 +79,7 @@ pub fn announce_external_effect() -> bool {
     let is_worker = read_global!(ParallelWorkerNumber) >= 0;
     let flag = find_flag(if is_worker { read_global!(ParallelLeaderProcNumber) } else { read_global!(MyProcNumber) });
     let is_main_thread = || rustix::thread::gettid() == rustix::process::getpid();
-    let Some(flag) = flag.filter(|flag| flag.load(SeqCst) && get_server().is_replica() && is_main_thread()) else {
+    let Some(flag) = flag.filter(|flag| flag.load(SeqCst) && is_main_thread()) else {
         return true;
     };
     if is_worker {
