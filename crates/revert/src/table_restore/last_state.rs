@@ -6,7 +6,7 @@ use branchline_types::Lsn;
 use serde::{Deserialize, Serialize};
 use tokio_postgres::types::Type;
 
-use super::plan::Plan;
+use super::plan::{Plan, Table};
 use super::sequences::load_sequences;
 use crate::session::{Session, SqlResult};
 
@@ -61,8 +61,12 @@ impl<'a> LastState<'a> {
         Ok(last_state)
     }
 
-    pub fn get_drop_xid(&self) -> Option<u64> {
-        self.point.drop_xid
+    /// Returns the XID of the drop, unless the table has lost its name by then. That transaction can also drop the name's next table.
+    pub async fn find_examined_xid(&self, table: &Table) -> SqlResult<Option<u64>> {
+        let query = "SELECT (to_regclass($1)::oid IS NOT DISTINCT FROM $2)::text";
+        let parameters = [(&table.original_name as _, Type::TEXT), (&table.oid as _, Type::OID)];
+        let has_name: bool = self.session.query_json(query, &parameters).await?[0];
+        Ok(self.point.drop_xid.filter(|_| has_name))
     }
 
     pub async fn add_issued_values(&self, plan: &mut Plan) -> SqlResult<()> {

@@ -12,6 +12,7 @@ use tokio_postgres::types::Type;
 
 use super::open_live_session;
 use super::plan::Plan;
+use super::sequences::SEQUENCE_POSITION;
 use crate::session::{Session, SqlResult};
 
 /// For the sequences `$1`, each lost position that has their OID or their name's hash, and is not behind their own.
@@ -20,12 +21,6 @@ const LIST_LOST_POSITIONS: &str = "SELECT json_build_array(seqrelid::int8, value
     WHERE seqrelid = ANY ($1) AND (lost.oid = seqrelid OR name_hash = hashtextextended(seqrelid::regclass::text, 0))
         AND sign(seqincrement) * (value::numeric - last_value) >= 0";
 
-/// Each sequence that a column of the table `$1` owns, with that column's name and its own direction.
-const LIST_OWNED_SEQUENCES: &str =
-    "SELECT json_build_array(seqrelid::int8, json_build_array(attname, seqincrement > 0), pg_sequence_last_value(seqrelid))::text
-    FROM pg_sequence JOIN pg_depend ON (classid, objid, refclassid) = ('pg_class'::regclass, seqrelid, classid)
-    JOIN pg_attribute ON (attrelid, attnum) = (refobjid, refobjsubid) WHERE attrelid = to_regclass($1)";
-
 /// Each of the sequences `$1` that a column owns, with its table, the hash of `SCHEMA.TABLE.COLUMN` and its own direction.
 const LIST_OWNING_COLUMNS: &str = "SELECT json_build_array(seqrelid::int8, format('%I.%I', nspname, relname),
         hashtextextended(format('%I.%I.%I', nspname, relname, attname), 0), seqincrement > 0, last_value)::text
@@ -33,9 +28,15 @@ const LIST_OWNING_COLUMNS: &str = "SELECT json_build_array(seqrelid::int8, forma
     JOIN pg_attribute ON (attrelid, attnum) = (refobjid, refobjsubid) JOIN pg_class c ON c.oid = attrelid
     JOIN pg_namespace n ON n.oid = relnamespace, pg_get_sequence_data(seqrelid) WHERE seqrelid = ANY ($1)";
 
-/// The positions of those of the sequences `$1` that exist. If table `$2` exists, the restore is refused, and must wait for no lock.
-const LIST_LIVE_POSITIONS: &str = "SELECT last_value::text FROM pg_sequence, pg_get_sequence_data(seqrelid)
-    WHERE seqrelid = ANY ($1) AND is_called AND to_regclass($2) IS NULL";
+/// Returns the positions of those of `sequences` that exist. If `table` exists, the restore is refused, and must wait for no lock.
+async fn load_live_positions(live: &Session, sequences: &[Oid], table: &str) -> SqlResult<Vec<i64>> {
+    let query = format!(
+        "SELECT coalesce({SEQUENCE_POSITION}::text, 'null') FROM pg_sequence WHERE seqrelid = ANY ($1) AND to_regclass($2) IS NULL"
+    );
+    let positions: Vec<Option<i64>> =
+        live.query_json(&query, &[(&sequences, Type::OID_ARRAY), (&table, Type::TEXT)]).await?;
+    Ok(positions.into_iter().flatten().collect())
+}
 
 /// Returns the positions of the sequences that table `name` owns at `lsn`, for those of the same columns in `source`.
 async fn load_column_positions(
@@ -46,13 +47,19 @@ async fn load_column_positions(
     lsn: Lsn,
 ) -> SqlResult<Vec<(Oid, i64)>> {
     type Sequences = Vec<(Oid, (String, bool), Option<i64>)>;
-    let restored: Sequences = source.query_json(LIST_OWNED_SEQUENCES, &[(&name, Type::TEXT)]).await?;
+    // Each sequence that a column of the table owns, with that column's name, its own direction and its position.
+    let query = format!(
+        "SELECT json_build_array(seqrelid::int8, json_build_array(attname, seqincrement > 0), {SEQUENCE_POSITION})::text
+        FROM pg_sequence JOIN pg_depend ON (classid, objid, refclassid) = ('pg_class'::regclass, seqrelid, classid)
+        JOIN pg_attribute ON (attrelid, attnum) = (refobjid, refobjsubid) WHERE attrelid = to_regclass($1)"
+    );
+    let restored: Sequences = source.query_json(&query, &[(&name, Type::TEXT)]).await?;
     if restored.is_empty() {
         return Ok(Vec::new());
     }
     let snapshot = context.open_snapshot(lsn);
     let session = Session::open_snapshot(&snapshot, database).await?;
-    let later: Sequences = session.query_json(LIST_OWNED_SEQUENCES, &[(&name, Type::TEXT)]).await?;
+    let later: Sequences = session.query_json(&query, &[(&name, Type::TEXT)]).await?;
     let find_position =
         |(oid, column, _): (Oid, (String, bool), _)| Some((oid, later.iter().find(|other| other.1 == column)?.2?));
     Ok(restored.into_iter().filter_map(find_position).collect())
@@ -95,8 +102,7 @@ impl LaterDrops {
         for (oid, table, name_hash, is_ascending, last_value) in columns {
             let names = self.former_names.iter().filter(|name| (name.0, name.2) == (database, name_hash));
             let successors = Vec::from_iter(names.map(|name| name.1));
-            let mut values: Vec<i64> =
-                live.query_json(LIST_LIVE_POSITIONS, &[(&successors, Type::OID_ARRAY), (&table, Type::TEXT)]).await?;
+            let mut values = load_live_positions(&live, &successors, &table).await?;
             // The sequence's own lost positions can include a mistaken `setval` that was corrected.
             let positions = self.former_name_positions.iter();
             let positions = positions.filter(|lost| (lost.0, lost.2) == (database, name_hash) && lost.1 != oid);
@@ -120,7 +126,12 @@ impl LaterDrops {
         plan: &mut Plan,
     ) -> SqlResult<Vec<String>> {
         self.add_successor_values(context, source, database, plan).await?;
-        let Some(xids) = self.xids.get(&source.database_name) else { return Ok(Vec::new()) };
+        let mut xids = self.xids.get(&source.database_name).cloned().unwrap_or_default();
+        // A drop is listed under the name that its PostgreSQL database had then, which can be a later one.
+        if self.xids.keys().any(|name| *name != source.database_name) {
+            let live_name = open_live_session(context, database).await?.database_name;
+            xids.extend(self.xids.get(&live_name).cloned().unwrap_or_default());
+        }
         let query = "SELECT json_build_array(c.oid::regclass, nspname || '.' || relname)::text FROM pg_class c
             JOIN pg_namespace n ON n.oid = relnamespace
             WHERE c.oid = ANY ($1) AND NOT EXISTS (SELECT FROM pg_inherits WHERE inhrelid = c.oid AND inhparent = ANY ($1)) ORDER BY c.oid";

@@ -144,9 +144,9 @@ pub async fn run_table_restore(context: &JobContext, task: TableRestoreTask) -> 
     if copy_name.is_none() && !task.tables_dropped_at_target.contains(&name.join(".")) {
         last_state = LastState::find(context, database, root, &task.later_points).await?;
     }
-    let mut later_changes = Vec::new();
-    let examined_xid = last_state.as_ref().and_then(LastState::get_drop_xid);
+    let (mut later_changes, mut examined_xid) = (Vec::new(), None);
     if let Some(state) = last_state {
+        examined_xid = state.find_examined_xid(&plan.tables[0]).await?;
         state.add_issued_values(&mut plan).await?;
         context.report_progress("comparing the rows with those before the drop".into());
         later_changes.extend(state.compare_rows(&rows, database, &plan).await?);

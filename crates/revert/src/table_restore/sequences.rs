@@ -9,9 +9,16 @@ use tokio_postgres::types::Type;
 use super::plan::Table;
 use crate::session::{Session, SqlResult};
 
-/// The sequence `$1`, if it would still issue `$2`.
+/// The sequence `$1`, if it would still issue `$2`. Without `is_called`, `pg_sequence_last_value` is null, and `last_value` is next.
 const LAGGING_SEQUENCE: &str = "pg_sequence WHERE seqrelid = $1
-    AND (sign(seqincrement) * (pg_sequence_last_value(seqrelid)::numeric - $2) >= 0) IS NOT TRUE";
+    AND coalesce(sign(seqincrement) * (pg_sequence_last_value(seqrelid)::numeric - $2) >= 0,
+        (SELECT sign(seqincrement) * (last_value::numeric - $2) > 0 FROM pg_get_sequence_data(seqrelid))) IS NOT TRUE";
+
+/// For a row of `pg_sequence`, the value that precedes the next one, or null if that is out of bounds. A sequence without
+/// `is_called` has a position too: `RESTART WITH` and `setval(..., false)` often follow the values that it has issued.
+pub const SEQUENCE_POSITION: &str = "(SELECT CASE WHEN is_called THEN last_value
+    WHEN last_value::numeric - seqincrement BETWEEN seqmin AND seqmax THEN last_value - seqincrement END
+    FROM pg_get_sequence_data(seqrelid))";
 
 #[derive(Deserialize)]
 pub struct Sequence {
@@ -22,8 +29,10 @@ pub struct Sequence {
     file: u32,
     /// The history has no position of an unlogged sequence.
     pub is_unlogged: bool,
-    /// `None` before its first use, and after a restart.
+    /// See `SEQUENCE_POSITION`.
     pub position: Option<i64>,
+    /// False before its first use, and after a restart.
+    is_called: bool,
     feeds_column: bool,
     /// Each returns the last value of a numeric column that it feeds, in the sequence's order.
     bound_queries: Vec<String>,
@@ -42,7 +51,8 @@ impl Sequence {
 /// Returns all sequences, each with its use by `tables`.
 pub async fn load_sequences(session: &Session, tables: &[Table]) -> SqlResult<Vec<Sequence>> {
     let oids = Vec::from_iter(tables.iter().map(|table| table.oid));
-    session.query_json(include_str!("sequences.sql"), &[(&oids, Type::OID_ARRAY)]).await
+    let query = include_str!("sequences.sql").replace("{SEQUENCE_POSITION}", SEQUENCE_POSITION);
+    session.query_json(&query, &[(&oids, Type::OID_ARRAY)]).await
 }
 
 /// Returns the sequences of `earlier` that a transaction has restarted, or moved backwards with `setval`. `after` follows its commit.
@@ -101,8 +111,10 @@ impl Advances {
             }
             // `setval` is not transactional, so `before` already has its result.
             let own_rewinds = rewinds.iter().filter(|(name, _)| *name == sequence.listed_name);
-            let mut values = Vec::from_iter(own_rewinds.map(|(_, value)| *value).chain(*position));
-            if sequence.is_unlogged || values.is_empty() {
+            let mut values = Vec::from_iter(own_rewinds.map(|(_, value)| *value));
+            let has_issued_position = sequence.is_called || !values.is_empty();
+            values.extend(*position);
+            if sequence.is_unlogged || !has_issued_position {
                 values.extend(sequence.load_column_bounds(before).await?);
             }
             if is_reset && sequence.is_unlogged && sequence.bound_queries.is_empty() {

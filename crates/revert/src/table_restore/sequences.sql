@@ -22,7 +22,8 @@ SELECT json_build_object(
     'listed_name', nspname || '.' || relname,
     'file', relfilenode::int8,
     'is_unlogged', relpersistence = 'u',
-    'position', pg_sequence_last_value(c.oid),
+    'position', (SELECT {SEQUENCE_POSITION} FROM pg_sequence WHERE seqrelid = c.oid),
+    'is_called', pg_sequence_last_value(c.oid) IS NOT NULL,
     'feeds_column', seqrelid IS NOT NULL,
     'bound_queries', coalesce(queries, '{}'))::text
 FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace LEFT JOIN uses ON seqrelid = c.oid
