@@ -83,6 +83,28 @@ def check_move_repeats_no_id_after_trigger_switches_to_helper_function(context):
 
 
 @define_case(timeout_seconds=120)
+def check_move_repeats_no_id_after_function_switch_to_sequence_that_was_set(context):
+    schema, migration = [CREATE_USED_SEQUENCES, *TRIGGER_SCHEMA], [format_function("nextval('new_ids')")]
+    assert_no_repeated_id(context, schema, migration, "SELECT setval('new_ids', 201, false)")
+
+
+@define_case(timeout_seconds=120)
+def check_move_repeats_no_id_after_switch_to_helper_of_sequence_that_was_set(context):
+    schema, migration = [CREATE_UNUSED_SEQUENCES, *TRIGGER_SCHEMA], [CREATE_HELPER, format_function("next_id()")]
+    assert_no_repeated_id(context, schema, migration, "SELECT setval('new_ids', 201, false)")
+
+
+@define_case(timeout_seconds=120)
+def check_move_repeats_no_id_after_replacement_by_new_sequence_that_was_set(context):
+    migration = [
+        "DROP SEQUENCE old_ids; CREATE SEQUENCE later_ids START 101",
+        format_function("nextval(TG_TABLE_SCHEMA || '.later_ids')"),
+    ]
+    mistake = "SELECT setval(to_regclass('later_ids'), 201, false)"
+    assert_no_repeated_id(context, [CREATE_USED_SEQUENCES, *TRIGGER_SCHEMA], migration, mistake)
+
+
+@define_case(timeout_seconds=120)
 def check_move_repeats_no_id_after_function_switch_and_drop_of_schema(context):
     schema, migration = [CREATE_UNUSED_SEQUENCES, *TRIGGER_SCHEMA], [format_function("nextval('new_ids')")]
     assert_no_repeated_id(context, schema, migration, "DROP SCHEMA public CASCADE")

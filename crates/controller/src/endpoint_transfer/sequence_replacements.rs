@@ -27,6 +27,17 @@ fn get_least_progress(sequence: &Sequence) -> i128 {
     start.max(last - MAX_LOGGED_STEP_COUNT * i128::from(sequence.increment).abs())
 }
 
+/// Returns the last value that `sequence` can have issued on its way from `first_value` to a position. One without `is_called`
+/// counts too, because `RESTART WITH` and `setval(..., false)` often follow the issued values.
+fn get_issued_value(sequence: &Sequence, first_value: i64, (last_value, is_called): (i64, bool)) -> Option<i64> {
+    if is_called {
+        return Some(last_value);
+    }
+    let is_reached =
+        |value: &i64| get_progress(sequence, (*value, true)) >= get_progress(sequence, (first_value, true));
+    last_value.checked_sub(sequence.increment).filter(is_reached)
+}
+
 impl SourcePositions<'_> {
     pub fn check_replacements(&self, head: &[DatabaseSequences]) -> Result<()> {
         self.check_unknown_replacements(head)?;
@@ -50,7 +61,9 @@ impl SourcePositions<'_> {
         let defaults = matches.iter().filter(|(.., sequence)| !sequence.default_column_hashes.is_empty());
         let kept_default_keys: HashSet<_> = defaults.map(|(key, ..)| *key).collect();
         for (database, sequence) in iterate_source_sequences(head) {
-            if !sequence.is_called || !self.list_current_counterparts(database, sequence).is_empty() {
+            let position = (sequence.last_value, sequence.is_called);
+            let Some(last_value) = get_issued_value(sequence, sequence.start_value, position) else { continue };
+            if !self.list_current_counterparts(database, sequence).is_empty() {
                 continue;
             }
             let databases = self.list_database_counterparts(database.oid, Some(&database.name));
@@ -64,17 +77,16 @@ impl SourcePositions<'_> {
                 is_replaceable
                     && self.is_shared_oid(key.1)
                     && databases.contains(&key.0)
-                    && self.would_repeat(*key, sequence, sequence.last_value)
+                    && self.would_repeat(*key, sequence, last_value)
             };
             let candidates = self.target.iterate_sequences().filter(can_be_replaced).take(MAX_NAMED_CANDIDATES);
             let names = Vec::from_iter(candidates.map(|(_, other)| other.name.to_string()));
             if !names.is_empty() {
                 return Err(Error::refused(format!(
-                    "sequence {} in database {} has issued values up to {}, and the new branch lacks it; if it has replaced {}, \
-                     advance that with setval on the new branch, and otherwise create it there",
+                    "sequence {} in database {} has issued values up to {last_value}, and the new branch lacks it; if it has \
+                     replaced {}, advance that with setval on the new branch, and otherwise create it there",
                     sequence.name,
                     database.name,
-                    sequence.last_value,
                     names.join(" or ")
                 )));
             }
@@ -103,8 +115,9 @@ impl SourcePositions<'_> {
             let counterparts = self.list_current_counterparts(database, sequence);
             // A restart can have hidden the issued values from the head.
             let marks = counterparts.iter().filter_map(|key| self.positions.get(key).copied());
-            let issued_positions = marks.chain([(sequence.last_value, sequence.is_called)]).filter(|mark| mark.1);
-            let Some((last_value, _)) = issued_positions.max_by_key(|mark| get_progress(sequence, *mark)) else {
+            let marks = marks.chain([(sequence.last_value, sequence.is_called)]);
+            let issued_values = marks.filter_map(|mark| get_issued_value(sequence, sequence.start_value, mark));
+            let Some(last_value) = issued_values.max_by_key(|value| get_progress(sequence, (*value, true))) else {
                 continue;
             };
             let earlier_users = counterparts.iter().flat_map(|key| iterate_users(self.target.get_sequence(*key)));
@@ -137,7 +150,8 @@ impl SourcePositions<'_> {
             other.is_called && self.is_shared_oid(key.1) && has_lost_user
         }));
         for (key, sequence) in self.target.iterate_sequences() {
-            let Some(&(last_value, true)) = self.positions.get(&key) else { continue };
+            let Some(&mark) = self.positions.get(&key) else { continue };
+            let Some(last_value) = get_issued_value(sequence, sequence.last_value, mark) else { continue };
             if sequence.is_called || sequence.is_locked || !sequence.default_column_hashes.is_empty() {
                 continue;
             }
