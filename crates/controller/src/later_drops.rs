@@ -9,6 +9,7 @@ use branchline_types::{ForkPoint, Lsn, Result, SequenceRewind};
 
 use crate::api::{HistoryEntry, HistoryQuery};
 use crate::controller::Controller;
+use crate::endpoint_transfer::MAX_UNSHARED_OID_COUNT;
 use crate::{first_shard, history};
 
 const DROP_ACTION: &str = "DROP TABLE";
@@ -91,7 +92,10 @@ fn list_extreme_positions(
     let mut ranges = BTreeMap::new();
     for (rewind, _) in &rewinds.positions {
         let SequenceRewind { database_oid, sequence_oid, last_value, .. } = *rewind;
-        let shared_oid = if sequence_oid < rewinds.first_unshared_oid { sequence_oid } else { 0 };
+        // An OID from before the counter wrapped around is higher than the counter. A wrong match only skips values.
+        let is_shared = sequence_oid < rewinds.first_unshared_oid
+            || sequence_oid - rewinds.first_unshared_oid >= MAX_UNSHARED_OID_COUNT;
+        let shared_oid = if is_shared { sequence_oid } else { 0 };
         for name_hash in list_name_hashes(rewind) {
             let [min, max] = ranges.entry((database_oid, shared_oid, name_hash)).or_insert([last_value; 2]);
             (*min, *max) = (last_value.min(*min), last_value.max(*max));
@@ -102,4 +106,29 @@ fn list_extreme_positions(
     let mut positions = Vec::from_iter(ranges.into_iter().flat_map(list_positions));
     positions.dedup();
     positions
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn lost_position_keeps_oid_that_precedes_a_wraparound() {
+        for (first_unshared_oid, sequence_oid, expected_oid) in [
+            (20_000, 19_999, 19_999),
+            (20_000, 20_000, 0),
+            (20_000, 4_000_000_000, 4_000_000_000),
+            (4_000_000_000, 20_000, 20_000),
+        ] {
+            let rewind = SequenceRewind { database_oid: 5, sequence_oid, last_value: 600, ..Default::default() };
+            let rewinds = SequenceRewinds {
+                positions: vec![(rewind, false)],
+                former_names: Default::default(),
+                dropped_databases: Vec::new(),
+                first_unshared_oid,
+            };
+            let positions = list_extreme_positions(&rewinds, |_| vec![7]);
+            assert_eq!(positions, [(5, expected_oid, 7, 600)], "{first_unshared_oid} {sequence_oid}");
+        }
+    }
 }

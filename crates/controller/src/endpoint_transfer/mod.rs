@@ -14,4 +14,5 @@ mod writes;
 
 pub use archiving::{run_timeline_swap, wait_for_archive_timeline};
 pub use logins::{LoginPolicy, add_login_invalidation, follow_logins, prepare_logins};
+pub use sequence_positions::MAX_UNSHARED_OID_COUNT;
 pub use writes::{check_source, complete_transfer, prepare_transfer};

@@ -8,7 +8,7 @@ use branchline_rpc::calls::history::FormerNames;
 use branchline_types::{CatalogText, Error, SequenceRewind};
 
 /// The OID counter wraps around, so only this many OIDs after a fork's counter count as newer than the fork.
-const MAX_UNSHARED_OID_COUNT: u32 = 1 << 30;
+pub const MAX_UNSHARED_OID_COUNT: u32 = 1 << 30;
 /// A new server starts a sequence at most this many steps after its last value.
 pub const MAX_LOGGED_STEP_COUNT: i128 = 32;
 
