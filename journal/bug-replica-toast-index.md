@@ -27,3 +27,4 @@ These alternatives were rejected from the source, and not built:
 
 While the replica holds that snapshot, `VACUUM FULL` of the table fails on the primary with the same XX001. It copies the row that the snapshot needs, and reads its value
 through the new index. The command changes nothing, and succeeds once the report has ended. A fix needs the concurrent build to wait for the replicas' `xmin`.
+`vacuum_full_succeeds_beside_report_after_concurrent_reindex` is its expected failure.

@@ -10,6 +10,7 @@ from reproductions.harness import (
     require_equal,
     run_query,
     run_statement,
+    try_query,
     try_statement,
 )
 from reproductions.replicas.answers import is_conflict, start_database
@@ -46,6 +47,16 @@ def check_report_reads_toasted_value_after_concurrent_reindex(context):
     result = try_statement(report, query)
     if not (context.should_inject_fault and is_conflict(result)):
         assert_equal("digest in the report's snapshot", result, expected)
+
+
+@define_case(timeout_seconds=120)
+def check_vacuum_full_succeeds_beside_report_after_concurrent_reindex(context):
+    """A report holds a replaced TOAST value. Trigger: REINDEX TABLE CONCURRENTLY. Control: REINDEX TABLE."""
+    database, uri = start_database(context, 1, CREATE_DOCUMENTS)
+    begin_report(context, uri)
+    run_query(database.writes_uri, "UPDATE documents SET body = 'short' WHERE id = 1")
+    run_query(database.writes_uri, f"REINDEX TABLE {'CONCURRENTLY' * context.should_inject_fault} documents")
+    assert_equal("result of VACUUM FULL", try_query(database.writes_uri, "VACUUM FULL documents"), "VACUUM")
 
 
 def check_rewrite_during_pause(context, setup_statements, statements, query, expected):
