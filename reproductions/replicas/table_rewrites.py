@@ -7,11 +7,12 @@ from reproductions.harness import (
     QueryFailure,
     assert_equal,
     define_case,
-    require_equal,
+    require_condition,
     run_query,
     run_statement,
     try_query,
     try_statement,
+    wait_until,
 )
 from reproductions.replicas.answers import is_conflict, start_database
 from reproductions.support.nodes import pause_processes
@@ -29,9 +30,15 @@ PAUSE_SECONDS = 6.5
 
 
 def begin_report(context, uri):
-    report = context.open_connection(uri)
-    run_statement(report, BEGIN_REPORT)
-    require_equal("the report is on a replica", run_statement(report, f"SELECT {IS_REPLICA}"), [(True,)])
+    """A gateway sends a session to the primary while the replica lags."""
+
+    def begin_on_replica():
+        report = context.open_connection(uri)
+        run_statement(report, BEGIN_REPORT)
+        return report if run_statement(report, f"SELECT {IS_REPLICA}") == [(True,)] else report.close()
+
+    report = wait_until(begin_on_replica, 30, 1)
+    require_condition(report, "no report began on a replica within 30 s")
     return report
 
 
@@ -93,3 +100,20 @@ def check_report_keeps_its_rows_after_reindex_during_pause(context):
     setup_statements = CREATE_ORDERS, "ALTER TABLE orders ADD PRIMARY KEY (id)"
     query = "SELECT count(*) FROM orders WHERE id = 1000"
     return check_rewrite_during_pause(context, setup_statements, statements, query, [(1,)])
+
+
+@define_case(timeout_seconds=120)
+def check_held_report_survives_index_build_on_new_table(context):
+    """A migration creates, fills and indexes a table beside a report that the primary holds.
+
+    Trigger: it is one transaction. Control: each statement commits.
+    """
+    database, uri = start_database(context, 1, CREATE_ORDERS)
+    report = begin_report(context, uri)
+    time.sleep(1)
+    statements = "CREATE TABLE regions AS SELECT 1 AS id", "CREATE INDEX ON regions (id)"
+    if context.should_inject_fault:
+        statements = "BEGIN", *statements, "COMMIT"
+    run_query(database.writes_uri, "INSERT INTO orders VALUES (0, 1)", *statements)
+    time.sleep(2)
+    assert_equal("the report's count", try_statement(report, "SELECT count(*) FROM orders"), [(1000,)])

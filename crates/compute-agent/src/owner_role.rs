@@ -92,7 +92,7 @@ fn build_owner_oid() -> String {
 }
 
 pub async fn create_owner_role(records: &Records, server: &Server, call: CreateOwnerRole) -> Result<()> {
-    let CreateOwnerRole { branch, grant_id, password_id, verifier } = call;
+    let CreateOwnerRole { branch, grant_id, password_id, verifier, restores_password } = call;
     if records.branches.get_record(&branch).is_none_or(|record| record.owner.is_none()) {
         return Err(Error::refused(format!("no token owns branch {branch}")));
     }
@@ -101,7 +101,7 @@ pub async fn create_owner_role(records: &Records, server: &Server, call: CreateO
     if server.admin.get_role_comment(MARKER_ROLE_OID).await?.as_ref() == Some(&comment) {
         // The login can change its own password. `verifier` is the recorded one, so its salt is the same in each call.
         let stored_verifier = server.admin.read_role_verifier(BRANCH_OWNER_ROLE).await?;
-        if stored_verifier.as_ref().map(Secret::expose_value) == Some(verifier.expose_value()) {
+        if !restores_password || stored_verifier.as_ref().map(Secret::expose_value) == Some(verifier.expose_value()) {
             return Ok(());
         }
         let session = server.admin.open_session().await?;

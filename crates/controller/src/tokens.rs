@@ -312,7 +312,9 @@ pub async fn issue_login(
                 computes::assign_compute(controller, branch, Priority::TestBranch).await?;
                 let node = computes::wait_for_compute(controller, branch).await?.node;
                 let verifier = logins.owner_verifier.clone();
-                let call = CreateOwnerRole { branch, grant_id, password_id: password_id.clone(), verifier };
+                let restores_password = role == BRANCH_OWNER_ROLE;
+                let call =
+                    CreateOwnerRole { branch, grant_id, password_id: password_id.clone(), verifier, restores_password };
                 controller.call_node(&node, &call, CREATE_ROLE_TIMEOUT).await?;
                 if role == BRANCH_OWNER_ROLE {
                     return Ok(Secret::new(owner_password));

@@ -646,7 +646,7 @@ declare_postgres_interface! {
         RangeVar {}
         RawStmt { stmt: *mut Node, stmt_location: c_int }
         RelFileLocator { spcOid: Oid, dbOid: Oid, relNumber: Oid }
-        RelationData { rd_id: Oid, rd_rel: *mut FormData_pg_class }
+        RelationData { rd_id: Oid, rd_rel: *mut FormData_pg_class, rd_createSubid: SubTransactionId }
         RelOptInfo { indexlist: *mut List }
         ReplicationSlot { effective_xmin: TransactionId, effective_catalog_xmin: TransactionId }
         ReplicationSlotCtlData {}

@@ -831,6 +831,7 @@ impl RelFileLocator {
 impl RelationData {
     pub const rd_id: Field<Self, Oid> = Field::new(72);
     pub const rd_rel: Field<Self, *mut FormData_pg_class> = Field::new(56);
+    pub const rd_createSubid: Field<Self, SubTransactionId> = Field::new(40);
 }
 
 impl RelOptInfo {

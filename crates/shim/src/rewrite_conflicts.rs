@@ -98,10 +98,12 @@ unsafe extern "C" fn scan_for_index_build(
     }
 }
 
+/// No other snapshot sees a table that this transaction has created, so its horizon ignores all of them, also the held ones.
 unsafe fn has_replicated_rows(table: *mut RelationData) -> bool {
     // SAFETY: the caller has opened `table`.
     unsafe {
         !is_in_recovery()
+            && RelationData::rd_createSubid.read_value(table) == 0
             && sys::FormData_pg_class::relpersistence.read_value(RelationData::rd_rel.read_value(table)) as u8 == b'p'
             && sys::RelationGetNumberOfBlocksInFork(table, sys::MAIN_FORKNUM) > 0
     }

@@ -331,6 +331,9 @@ pub struct CreateOwnerRole {
     /// Changes with the password, and does not reveal it.
     pub password_id: String,
     pub verifier: Secret,
+    /// Also undoes the role's own change of its password.
+    #[serde(default)]
+    pub restores_password: bool,
 }
 define_call!(CreateOwnerRole => ());
 
