@@ -16,3 +16,21 @@ The 4,000 statements took 0.17 to 0.23 s in a development build, and 10.7 to 11.
 
 **Tests.** In `repairs/batch_statements`, `reversal_of_run_includes_last_batch_of_long_merge_with_trigger` and `request_with_many_updates_takes_linear_time_after_batch` failed without the fix.
 `reversal_of_run_keeps_request_with_text_at_same_address` fails if the key is only the address.
+
+## Regression: a row trigger's statement was hashed for each row
+
+**Found by** a model-run test of the fix.
+
+**Symptom.** An `UPDATE` of 100,000 rows took five times the CPU if its row trigger's statement had a comment of 7 kB.
+
+**Cause.** Nested texts of up to 8 kB had neither a bound nor a cache.
+
+**Fix.** A request keeps the last 32 such texts that it has hashed, and compares the bytes first. The hashes are unchanged. That takes up to 256 kB until the transaction ends.
+A trigger that runs more than 32 different writing statements for each row still hashes them all.
+
+|User CPU seconds of the backend, three alternated runs on a loaded machine|Short statement|7 kB|
+|---|---|---|
+|Without the fix|0.66, 0.68, 0.66|3.45, 3.46, 3.17|
+|With the fix|0.66, 0.59, 0.56|0.63, 0.65, 0.61|
+
+**Tests.** Only a timed test would show the bug, so none was added. `repairs/batch_statements` covers the hashes.

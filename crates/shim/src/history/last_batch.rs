@@ -4,7 +4,7 @@
 //! `UPDATE` or `DELETE` of the batch had a batch's rows by itself, it must have exactly the same writing statements. That keeps a
 //! pooled connection's unrelated transactions out of the run, also if they share a trigger or a helper statement.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, VecDeque};
 use std::ffi::c_char;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
@@ -22,6 +22,8 @@ const MAX_COUNTED_TABLES: usize = 256;
 const MAX_SHORT_TEXT_BYTES: usize = 8 << 10;
 /// Bounds the sum of those longer texts in one transaction.
 const MAX_HASHED_BYTES: usize = 1 << 20;
+/// A row trigger repeats its statements for each row, and comparing a text is much cheaper than hashing it.
+const MAX_CACHED_TEXTS: usize = 32;
 
 /// What identifies the session's previous write transaction if that was a batch, or zero.
 static PREVIOUS_HASH: AtomicU64 = AtomicU64::new(0);
@@ -47,6 +49,8 @@ struct Statements {
     /// It counts only the nested texts that exceed `MAX_SHORT_TEXT_BYTES`.
     hashed_bytes: usize,
     last_request: Option<Request>,
+    /// The short nested texts that `last_request` has hashed last, with their hashes.
+    cached_texts: VecDeque<(Vec<u8>, u64)>,
     /// The sum of the `UPDATE` and `DELETE` statements, also across savepoints.
     row_count: u64,
 }
@@ -59,6 +63,7 @@ impl Statements {
             hashes: BTreeSet::new(),
             hashed_bytes: 0,
             last_request: None,
+            cached_texts: VecDeque::new(),
             row_count: 0,
         }
     }
@@ -75,6 +80,7 @@ impl Statements {
             let (address, start_time) = (request_text.addr(), sys::GetCurrentStatementStartTimestamp());
             self.last_request.take_if(|request| (request.address, request.start_time) != (address, start_time));
             let request = *self.last_request.get_or_insert_with(|| {
+                self.cached_texts.clear();
                 let text = borrow_text(request_text);
                 Request { address, start_time, length: text.len(), hash: hash_statement(1, text) }
             });
@@ -88,8 +94,15 @@ impl Statements {
             }
             if text.len() > MAX_SHORT_TEXT_BYTES {
                 self.hashed_bytes += text.len();
+                return hash_statement(request.hash, text);
             }
-            hash_statement(request.hash, text)
+            if let Some((_, hash)) = self.cached_texts.iter().find(|(cached_text, _)| cached_text == text) {
+                return *hash;
+            }
+            let hash = hash_statement(request.hash, text);
+            self.cached_texts.truncate(MAX_CACHED_TEXTS - 1);
+            self.cached_texts.push_front((text.to_vec(), hash));
+            hash
         }
     }
 
