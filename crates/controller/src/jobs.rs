@@ -3,9 +3,12 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use branchline_jobs::{GetJobProgress, JobStatus, JobTask, ReadJobOutput, RunJob, SnapshotId, format_snapshot_prefix};
+use branchline_jobs::{
+    GetJobProgress, JobInput, JobStatus, JobTask, ReadJobOutput, RunJob, SnapshotId, format_snapshot_prefix,
+};
 use branchline_metadata::Transaction;
 use branchline_metadata::records::{BranchNameRecord, BranchRecord, ComputeRecord, DatabaseRecord, LogRecord, Masking};
+use branchline_revert::LaterDrops;
 use branchline_types::{BranchId, ComputeId, Error, Lsn, NodeName, Result};
 use futures::future::{join_all, try_join_all};
 use serde::de::DeserializeOwned;
@@ -140,6 +143,9 @@ struct Supervisor<'a> {
     source: BranchId,
     branch: BranchId,
     task: JobTask,
+    /// The job requests its part of them if `task` has no room for all.
+    later_drops: &'a LaterDrops,
+    input: Option<JobInput>,
     job: String,
     snapshots: BTreeMap<SnapshotId, BranchId>,
     /// The `Incarnation::number` of `source` at the job's first start, if the job commits rows.
@@ -171,6 +177,19 @@ pub async fn run_job<T: DeserializeOwned>(
     branch: BranchId,
     task: JobTask,
 ) -> Result<(T, JobOutput)> {
+    run_repair_job(controller, request, database, source, branch, task, &LaterDrops::default()).await
+}
+
+/// Like [`run_job`], and answers the job's query for `later_drops`.
+pub async fn run_repair_job<T: DeserializeOwned>(
+    controller: &Controller,
+    request: &RequestId,
+    database: &DatabaseRecord,
+    source: BranchId,
+    branch: BranchId,
+    task: JobTask,
+    later_drops: &LaterDrops,
+) -> Result<(T, JobOutput)> {
     wait_for_branch_backup(controller, branch).await?;
     let job = get_job_id(&request.id);
     let snapshots = list_snapshots(controller, database, &job).await?;
@@ -181,6 +200,8 @@ pub async fn run_job<T: DeserializeOwned>(
         source,
         branch,
         task,
+        later_drops,
+        input: None,
         job: job.clone(),
         snapshots,
         source_incarnation: None,
@@ -246,14 +267,18 @@ impl Supervisor<'_> {
         }
         self.may_have_restarted |= self.last_server.replace(server.id).is_some_and(|last| last != server.id);
         let (job, task, snapshots) = (self.job.clone(), self.task.clone(), self.snapshots.clone());
-        let call = RunJob { job, branch, compute: server.id, task, snapshots };
-        let needed_snapshots = match controller.call_node(&server.node, &call, CALL_TIMEOUT).await? {
+        let call = RunJob { job, branch, compute: server.id, task, snapshots, input: self.input.take() };
+        let (needed_snapshots, input_query) = match controller.call_node(&server.node, &call, CALL_TIMEOUT).await? {
             JobStatus::Finished(Err(error)) if self.is_replaced(server.id).await? => {
                 return Ok(Some(Err(Error::unavailable(error))));
             }
             JobStatus::Finished(result) => return Ok(Some(result.map(|value| (value, server.node)))),
-            JobStatus::Running { needed_snapshots } => needed_snapshots,
+            JobStatus::Running { needed_snapshots, input_query } => (needed_snapshots, input_query),
         };
+        if let Some((id, query)) = input_query {
+            let drops = self.later_drops.select_matches(&serde_json::from_value(query).map_err(Error::internal)?);
+            self.input = Some((id, serde_json::to_value(drops).map_err(Error::internal)?));
+        }
         let unused = self.snapshots.iter().filter(|(id, _)| !needed_snapshots.contains_key(id));
         let deletions: Vec<_> =
             unused.map(|(_, &id)| delete_snapshot(controller, self.request, database, id)).collect();

@@ -263,14 +263,20 @@ pub async fn revert_transactions(
     let later_drops = Box::pin(find_later_drops(controller, database, &selection)).await?;
     let truncations = selection.entries[0].changes.iter().filter(|change| change.action == "TRUNCATE");
     let truncated_tables = truncations.filter_map(|change| change.table.clone()).collect();
-    let task = RevertTask { transactions, head_lsn, options: options.clone(), later_drops, truncated_tables };
+    let task = RevertTask {
+        transactions,
+        head_lsn,
+        options: options.clone(),
+        later_drops: later_drops.build_parameter(),
+        truncated_tables,
+    };
     let task = build_task(kind, task);
     let mut related_runs = Vec::new();
     if let Some(xid) = options.run {
         related_runs = Box::pin(history::list_related_runs(controller, database, source, xid)).await?;
     }
     let (mut report, output): (RevertReport, _) =
-        jobs::run_job(controller, request, database, branch.id, branch.id, task).await?;
+        jobs::run_repair_job(controller, request, database, branch.id, branch.id, task, &later_drops).await?;
     report.warnings.extend(related_runs.iter().map(describe_related_run));
     Ok(Reversal { report, branch: branch.name.clone(), output })
 }

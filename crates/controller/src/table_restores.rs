@@ -2,7 +2,7 @@
 
 use branchline_jobs::JobKind;
 use branchline_metadata::records::{BranchRecord, DatabaseRecord};
-use branchline_revert::{LaterPoint, TableRestoreTask};
+use branchline_revert::{LaterDrops, LaterPoint, TableRestoreTask};
 use branchline_types::{Lsn, Result};
 
 use crate::api::{RestoreTable, TableRestore, Target};
@@ -12,14 +12,14 @@ use crate::request::RequestId;
 use crate::sources::ResolvedSource;
 use crate::{history, jobs, reversals, sources};
 
-/// Tells the job on `branch` where the table can have been dropped after the target.
+/// Tells the job on `branch` where the table can have been dropped after the target. Returns what the job can request.
 async fn add_later_drops(
     controller: &Controller,
     database: &DatabaseRecord,
     source: &ResolvedSource,
     branch: &BranchRecord,
     task: &mut TableRestoreTask,
-) -> Result<()> {
+) -> Result<LaterDrops> {
     let target_xid = if let Target::BeforeXid(xid) = source.target { Some(xid) } else { None };
     let mut drops = Vec::new();
     if source.branch.deleted_at.is_none() {
@@ -37,9 +37,10 @@ async fn add_later_drops(
     if branch.id != source.branch.id {
         drops = list_drops(controller, database, branch, &source.ancestry[0]).await?;
     }
-    task.later_drops =
+    let later_drops =
         describe_drops(controller, branch, &drops, &source.ancestry, target_xid, branch.id == source.branch.id).await?;
-    Ok(())
+    task.later_drops = later_drops.build_parameter();
+    Ok(later_drops)
 }
 
 pub async fn restore_table(
@@ -67,8 +68,9 @@ pub async fn restore_table(
         later_drops,
         is_target_on_other_branch: history::find_shared_log(logs, &branch)? != (source.ancestry[0].branch, lsn),
     };
-    Box::pin(add_later_drops(controller, database, &source, &branch, &mut task)).await?;
+    let later_drops = Box::pin(add_later_drops(controller, database, &source, &branch, &mut task)).await?;
     let task = reversals::build_task(JobKind::RestoreTable, task);
-    let (report, _) = jobs::run_job(controller, request, database, source.branch.id, branch.id, task).await?;
+    let (report, _) =
+        jobs::run_repair_job(controller, request, database, source.branch.id, branch.id, task, &later_drops).await?;
     Ok(TableRestore { report, branch: branch.name })
 }

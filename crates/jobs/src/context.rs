@@ -11,15 +11,18 @@ use branchline_log::LogClient;
 use branchline_types::{BranchId, Error, Lsn, Result};
 use parking_lot::Mutex;
 use serde::Serialize;
+use serde::de::DeserializeOwned;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 use tokio_postgres::Client;
 
-use crate::SnapshotId;
 use crate::session::{confine_session, roll_back_prepared_transactions};
+use crate::{JobInput, SnapshotId};
 
 const SERVER_START_TIMEOUT: Duration = Duration::from_secs(60);
 const SERVER_POLL_INTERVAL: Duration = Duration::from_millis(10);
+/// A controller of an older release can take over the job, and answers no query.
+const INPUT_TIMEOUT: Duration = Duration::from_secs(60);
 const OUTPUT_PAGE_BYTES: usize = 1 << 20;
 const TERMINATION_TIMEOUT: Duration = Duration::from_secs(5);
 /// A later backend can get the same PID.
@@ -46,6 +49,8 @@ pub struct JobHost {
 pub(crate) struct JobState {
     pub needed_snapshots: BTreeMap<SnapshotId, Lsn>,
     pub snapshots: BTreeMap<SnapshotId, BranchId>,
+    pub input_query: Option<JobInput>,
+    pub input: Option<JobInput>,
     pub result: Option<Result<serde_json::Value>>,
 }
 
@@ -113,6 +118,19 @@ impl JobContext {
         let id = rand::random();
         self.state.send_modify(|state| _ = state.needed_snapshots.insert(id, lsn));
         Snapshot { context: self, id }
+    }
+
+    /// Returns the controller's response to `query`. Calls must not overlap.
+    pub async fn request_input<T: DeserializeOwned>(&self, query: &impl Serialize) -> Result<T> {
+        let (id, query) = (rand::random(), serde_json::to_value(query).map_err(Error::internal)?);
+        self.state.send_modify(|state| state.input_query = Some((id, query)));
+        let mut states = self.state.subscribe();
+        let response = states.wait_for(|state| state.input.as_ref().is_some_and(|input| input.0 == id));
+        let input = timeout(INPUT_TIMEOUT, response).await.ok().and_then(|state| state.ok()?.input.clone());
+        self.state.send_modify(|state| state.input_query = None);
+        let (_, value) = input
+            .ok_or_else(|| Error::unavailable(format!("the controller sent no job input within {INPUT_TIMEOUT:?}")))?;
+        serde_json::from_value(value).map_err(Error::internal)
     }
 
     pub fn report_progress(&self, text: String) {

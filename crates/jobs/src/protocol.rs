@@ -40,6 +40,9 @@ pub struct JobTask {
     pub parameters: Value,
 }
 
+/// A job's query for data that its task has no room for, or the controller's response. The random ID connects the two.
+pub type JobInput = (u64, Value);
+
 /// Starts the job unless it has started for the same `compute`, and waits briefly for a change of its state.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct RunJob {
@@ -48,6 +51,9 @@ pub struct RunJob {
     pub compute: ComputeId,
     pub task: JobTask,
     pub snapshots: BTreeMap<SnapshotId, BranchId>,
+    /// The response to the last reply's `input_query`.
+    #[serde(default)]
+    pub input: Option<JobInput>,
 }
 define_call!(RunJob => JobStatus);
 
@@ -55,6 +61,8 @@ define_call!(RunJob => JobStatus);
 pub enum JobStatus {
     Running {
         needed_snapshots: BTreeMap<SnapshotId, Lsn>,
+        #[serde(default)]
+        input_query: Option<JobInput>,
     },
     /// After a retryable error, the next call starts the job again.
     Finished(Result<Value>),

@@ -51,19 +51,19 @@ impl JobRegistry {
     ) -> Result<JobStatus> {
         let job = self.ensure_job(&call, host, execute_task)?;
         job.calls.notify_one();
-        job.context.state.send_modify(|state| state.snapshots = call.snapshots);
+        job.context.state.send_modify(|state| (state.snapshots, state.input) = (call.snapshots, call.input));
         let mut states = job.context.state.subscribe();
         let change =
             states.wait_for(|state| state.result.is_some() || state.needed_snapshots.keys().ne(state.snapshots.keys()));
         drop(timeout(MAX_POLL_DURATION, change).await);
-        let (result, needed_snapshots) = {
+        let (result, needed_snapshots, input_query) = {
             let state = states.borrow();
-            (state.result.clone(), state.needed_snapshots.clone())
+            (state.result.clone(), state.needed_snapshots.clone(), state.input_query.clone())
         };
         if matches!(&result, Some(Err(error)) if error.is_retryable()) {
             self.remove_job(&job);
         }
-        Ok(result.map_or(JobStatus::Running { needed_snapshots }, JobStatus::Finished))
+        Ok(result.map_or(JobStatus::Running { needed_snapshots, input_query }, JobStatus::Finished))
     }
 
     fn ensure_job(

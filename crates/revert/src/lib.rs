@@ -32,6 +32,7 @@ mod wal_events;
 pub use diff::run_diff;
 pub use reversal::run_reversal;
 pub use table_restore::{
-    LaterDrops, LaterPoint, RestoredTable, TableRestoreReport, TableRestoreTask, run_table_restore, run_table_reversal,
+    LaterDrops, LaterDropsParameter, LaterDropsQuery, LaterPoint, RestoredTable, TableRestoreReport, TableRestoreTask,
+    run_table_restore, run_table_reversal,
 };
 pub use task::*;

@@ -44,7 +44,7 @@ pub struct RevertTask {
     pub options: RevertTransactions,
     /// Only for the reversal of a drop.
     #[serde(default)]
-    pub later_drops: crate::LaterDrops,
+    pub later_drops: crate::LaterDropsParameter,
     /// The tables whose own `TRUNCATE` the first transaction's entry lists.
     #[serde(default)]
     pub truncated_tables: Vec<String>,

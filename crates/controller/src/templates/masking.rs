@@ -156,8 +156,14 @@ impl VersionBuilder<'_> {
         loop {
             // Only the first call has the task, so an agent that has lost the job cannot mask the same copy again.
             let task = reversals::build_task(JobKind::Mask, task.take());
-            let call =
-                RunJob { job: self.job.clone(), branch, compute: server.id, task, snapshots: Default::default() };
+            let call = RunJob {
+                job: self.job.clone(),
+                branch,
+                compute: server.id,
+                task,
+                snapshots: Default::default(),
+                input: None,
+            };
             let is_assigned =
                 || controller.computes.get_record(&branch).is_some_and(|compute| compute.get_primary().id == server.id);
             match controller.call_node(&server.node, &call, CALL_TIMEOUT).await {

@@ -2,7 +2,7 @@
 //! the branch that has got `writes` since the target. The sequences of that table have issued values too, and so has each
 //! other sequence that has fed a column of the same name since the target.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use branchline_jobs::JobContext;
 use branchline_postgres_format::Oid;
@@ -14,6 +14,9 @@ use super::open_live_session;
 use super::plan::Plan;
 use super::sequences::SEQUENCE_POSITION;
 use crate::session::{Session, SqlResult};
+
+/// Half of the limit on the body of a call to an agent, which has the whole task.
+const MAX_INLINE_BYTES: usize = 1 << 20;
 
 /// For the sequences `$1`, each lost position that has their OID or their name's hash, and is not behind their own.
 const LIST_LOST_POSITIONS: &str = "SELECT json_build_array(seqrelid::int8, value)::text
@@ -83,7 +86,104 @@ pub struct LaterDrops {
     pub former_names: Vec<(Oid, Oid, i64)>,
 }
 
+/// The form of [`LaterDrops`] in a job's task.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(untagged)]
+pub enum LaterDropsParameter {
+    Inline(LaterDrops),
+    /// They exceed `MAX_INLINE_BYTES`, so the job sends a [`LaterDropsQuery`]. An older agent fails with this text in its
+    /// error, so it ignores no position.
+    Deferred(String),
+}
+
+impl Default for LaterDropsParameter {
+    fn default() -> Self {
+        Self::Inline(LaterDrops::default())
+    }
+}
+
+/// Has every key under which `LaterDrops::add_issued_values` can find an entry for one plan.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct LaterDropsQuery {
+    database: Oid,
+    database_names: [String; 2],
+    table_names: BTreeSet<String>,
+    sequences: BTreeSet<Oid>,
+    /// Those of the sequences and of their columns.
+    name_hashes: BTreeSet<i64>,
+}
+
+impl LaterDropsQuery {
+    async fn load(context: &JobContext, source: &Session, database: Oid, plan: &Plan) -> SqlResult<Self> {
+        let tables = Vec::from_iter(plan.tables.iter().map(|table| table.oid));
+        let query = "SELECT to_json(nspname || '.' || relname)::text FROM pg_class c
+            JOIN pg_namespace n ON n.oid = relnamespace WHERE c.oid = ANY ($1)";
+        let table_names: Vec<String> = source.query_json(query, &[(&tables, Type::OID_ARRAY)]).await?;
+        let sequences = Vec::from_iter(plan.sequences.iter().map(|sequence| sequence.oid));
+        let query =
+            "SELECT hashtextextended(seqrelid::regclass::text, 0)::text FROM pg_sequence WHERE seqrelid = ANY ($1)";
+        let sequence_hashes: Vec<i64> = source.query_json(query, &[(&sequences, Type::OID_ARRAY)]).await?;
+        let columns: Vec<(Oid, String, i64, bool, i64)> =
+            source.query_json(LIST_OWNING_COLUMNS, &[(&sequences, Type::OID_ARRAY)]).await?;
+        Ok(Self {
+            database,
+            database_names: [source.database_name.clone(), open_live_session(context, database).await?.database_name],
+            table_names: table_names.into_iter().collect(),
+            sequences: sequences.into_iter().collect(),
+            name_hashes: columns.iter().map(|column| column.2).chain(sequence_hashes).collect(),
+        })
+    }
+}
+
+impl LaterDropsParameter {
+    /// See `LaterDrops::add_issued_values`.
+    pub async fn add_issued_values(
+        &self,
+        context: &JobContext,
+        source: &Session,
+        database: Oid,
+        examined_xid: Option<u64>,
+        plan: &mut Plan,
+    ) -> SqlResult<Vec<String>> {
+        let drops: &LaterDrops = match self {
+            Self::Inline(drops) => drops,
+            Self::Deferred(_) => {
+                &context.request_input(&LaterDropsQuery::load(context, source, database, plan).await?).await?
+            }
+        };
+        drops.add_issued_values(context, source, database, examined_xid, plan).await
+    }
+}
+
 impl LaterDrops {
+    pub fn build_parameter(&self) -> LaterDropsParameter {
+        if serde_json::to_vec(self).is_ok_and(|bytes| bytes.len() <= MAX_INLINE_BYTES) {
+            return LaterDropsParameter::Inline(self.clone());
+        }
+        LaterDropsParameter::Deferred("upgrade the compute agent to repair a table after this many later drops".into())
+    }
+
+    pub fn select_matches(&self, query: &LaterDropsQuery) -> Self {
+        let has_name = |database, name_hash| database == query.database && query.name_hashes.contains(&name_hash);
+        let has_oid = |database, sequence| database == query.database && query.sequences.contains(&sequence);
+        let select_xids = |database_name: &String| {
+            let xids = self.xids.get(database_name)?;
+            let matches = query.table_names.iter().filter_map(|name| Some((name.clone(), *xids.get(name)?)));
+            Some((database_name.clone(), matches.collect()))
+        };
+        Self {
+            xids: query.database_names.iter().filter_map(select_xids).collect(),
+            lost_positions: Vec::from_iter(
+                self.lost_positions.iter().copied().filter(|lost| has_oid(lost.0, lost.1) || has_name(lost.0, lost.2)),
+            ),
+            may_lack_names: self.may_lack_names,
+            former_name_positions: Vec::from_iter(
+                self.former_name_positions.iter().copied().filter(|lost| has_name(lost.0, lost.2)),
+            ),
+            former_names: self.former_names.iter().copied().filter(|name| has_name(name.0, name.2)).collect(),
+        }
+    }
+
     /// Makes each sequence of `plan` continue after the others that have had its column's name, whatever happened to them since.
     async fn add_successor_values(
         &self,
@@ -117,7 +217,7 @@ impl LaterDrops {
 
     /// Adds the lost positions to `plan`, and returns warnings, unless each table's last drop is `examined_xid`. `source` is a
     /// session at the target.
-    pub async fn add_issued_values(
+    async fn add_issued_values(
         &self,
         context: &JobContext,
         source: &Session,

@@ -33,7 +33,7 @@ use utoipa::ToSchema;
 use self::archive::Entry;
 use self::last_state::LastState;
 pub use self::last_state::LaterPoint;
-pub use self::later_drops::LaterDrops;
+pub use self::later_drops::{LaterDrops, LaterDropsParameter, LaterDropsQuery};
 use self::loading::Worker;
 use self::plan::Plan;
 pub use self::publication::mark_reverted_copies;
@@ -60,7 +60,7 @@ pub struct TableRestoreTask {
     #[serde(default)]
     pub later_points: Vec<LaterPoint>,
     #[serde(default)]
-    pub later_drops: LaterDrops,
+    pub later_drops: LaterDropsParameter,
     /// The job's branch has forked before the target, so the two can have given one OID to different databases.
     #[serde(default)]
     pub is_target_on_other_branch: bool,
