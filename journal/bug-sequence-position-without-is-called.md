@@ -20,6 +20,7 @@ The finder suggested replacing `pg_sequence_last_value` in `LAGGING_SEQUENCE`. I
 **Left as it is.** An import copies `is_called`, and a move's own advance compares it. A masking compares `last_value` itself. `has_issued_value` only decides whether a reversal advances
 sequences before or after its copy. `check_continued_ranges` still requires `is_called` of the earlier sequence at the fork: without that, it would refuse moves beside unused sequences.
 
-**Cost.** A sequence that was set but never used counts as used. A restored sequence can skip IDs for it, and a move can be refused, as after a plain `setval`. No time was measured.
+**Cost.** A sequence that was set but never used counts as used. A restored sequence can skip IDs for it, and a move can be refused, as after a plain `setval`;
+`move_is_accepted_after_switch_to_sequence_that_was_set_before_fork` is an expected failure. Measuring from the position at the fork would miss the values that preceded such a `setval`. No time was measured.
 
 **Tests.** The first four cases of `repairs/restored_sequences`, and the three of `endpoints/switched_sequences` whose names end with `sequence_that_was_set`, failed without the fix.

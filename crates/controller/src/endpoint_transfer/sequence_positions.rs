@@ -131,7 +131,7 @@ pub struct SourcePositions<'a> {
     pub former_names: FormerNames,
     pub positions: HashMap<SequenceKey, Position>,
     /// The lost positions that have no counterpart, by the OIDs of their database and sequence on the source.
-    unmatched_rewinds: BTreeMap<(u32, u32), Vec<SequenceRewind>>,
+    pub unmatched_rewinds: BTreeMap<(u32, u32), Vec<SequenceRewind>>,
 }
 
 impl<'a> SourcePositions<'a> {

@@ -1,6 +1,6 @@
 //! Refuses a move if the source has switched to another sequence, so that the target's earlier one would repeat its values.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeSet, HashMap, HashSet};
 
 use branchline_rpc::calls::endpoint_state::{DatabaseSequences, Sequence};
 use branchline_types::{Error, Result};
@@ -61,8 +61,7 @@ impl SourcePositions<'_> {
         let defaults = matches.iter().filter(|(.., sequence)| !sequence.default_column_hashes.is_empty());
         let kept_default_keys: HashSet<_> = defaults.map(|(key, ..)| *key).collect();
         for (database, sequence) in iterate_source_sequences(head) {
-            let position = (sequence.last_value, sequence.is_called);
-            let Some(last_value) = get_issued_value(sequence, sequence.start_value, position) else { continue };
+            let Some(last_value) = self.find_last_issued_value(database, sequence, &BTreeSet::new()) else { continue };
             if !self.list_current_counterparts(database, sequence).is_empty() {
                 continue;
             }
@@ -83,7 +82,7 @@ impl SourcePositions<'_> {
             let names = Vec::from_iter(candidates.map(|(_, other)| other.name.to_string()));
             if !names.is_empty() {
                 return Err(Error::refused(format!(
-                    "sequence {} in database {} has issued values up to {last_value}, and the new branch lacks it; if it has \
+                    "sequence {} in database {} has reached {last_value}, and the new branch lacks it; if it has \
                      replaced {}, advance that with setval on the new branch, and otherwise create it there",
                     sequence.name,
                     database.name,
@@ -92,6 +91,21 @@ impl SourcePositions<'_> {
             }
         }
         Ok(())
+    }
+
+    /// A restart can have hidden the issued values from the head, so the lost positions of `sequence` count too.
+    fn find_last_issued_value(
+        &self,
+        database: &DatabaseSequences,
+        sequence: &Sequence,
+        counterparts: &BTreeSet<SequenceKey>,
+    ) -> Option<i64> {
+        let rewinds = self.unmatched_rewinds.get(&(database.oid, sequence.oid)).into_iter().flatten();
+        (counterparts.iter().filter_map(|key| self.positions.get(key).copied()))
+            .chain(rewinds.map(|rewind| (rewind.last_value, rewind.is_called)))
+            .chain([(sequence.last_value, sequence.is_called)])
+            .filter_map(|mark| get_issued_value(sequence, sequence.start_value, mark))
+            .max_by_key(|value| get_progress(sequence, (*value, true)))
     }
 
     /// Tells whether the target's sequence `key`, after its advance, can still issue a value of `sequence` up to `last_value`.
@@ -113,13 +127,7 @@ impl SourcePositions<'_> {
         }
         for (database, sequence) in iterate_source_sequences(head) {
             let counterparts = self.list_current_counterparts(database, sequence);
-            // A restart can have hidden the issued values from the head.
-            let marks = counterparts.iter().filter_map(|key| self.positions.get(key).copied());
-            let marks = marks.chain([(sequence.last_value, sequence.is_called)]);
-            let issued_values = marks.filter_map(|mark| get_issued_value(sequence, sequence.start_value, mark));
-            let Some(last_value) = issued_values.max_by_key(|value| get_progress(sequence, (*value, true))) else {
-                continue;
-            };
+            let Some(last_value) = self.find_last_issued_value(database, sequence, &counterparts) else { continue };
             let earlier_users = counterparts.iter().flat_map(|key| iterate_users(self.target.get_sequence(*key)));
             let earlier_users: HashSet<_> = earlier_users.map(|(hash, _)| hash).collect();
             let databases = self.list_database_counterparts(database.oid, Some(&database.name));
@@ -131,7 +139,7 @@ impl SourcePositions<'_> {
             });
             if let Some(key) = replaced_keys.find(|key| self.would_repeat(*key, sequence, last_value)) {
                 return Err(Error::refused(format!(
-                    "sequence {} in database {} has issued values up to {last_value}, and a function or a table uses it where \
+                    "sequence {} in database {} has reached {last_value}, and a function or a table uses it where \
                      the new branch uses {}; advance that with setval on the new branch",
                     sequence.name,
                     database.name,
