@@ -17,6 +17,9 @@ required one. The reversal of a truncation still also reads the column's values 
 
 The finder suggested replacing `pg_sequence_last_value` in `LAGGING_SEQUENCE`. It stays as the first test, because it takes the lock that waits for an open `ALTER SEQUENCE`.
 
+The first version also counted the `START` of a live successor that had issued nothing. In a model-run test of the fix, that exhausted a restored `serial` sequence
+(`table_restore_ignores_start_of_unused_successor`). Such a successor is now skipped.
+
 **Left as it is.** An import copies `is_called`, and a move's own advance compares it. A masking compares `last_value` itself. `has_issued_value` only decides whether a reversal advances
 sequences before or after its copy. `check_continued_ranges` still requires `is_called` of the earlier sequence at the fork: without that, it would refuse moves beside unused sequences.
 

@@ -32,9 +32,11 @@ const LIST_OWNING_COLUMNS: &str = "SELECT json_build_array(seqrelid::int8, forma
     JOIN pg_namespace n ON n.oid = relnamespace, pg_get_sequence_data(seqrelid) WHERE seqrelid = ANY ($1)";
 
 /// Returns the positions of those of `sequences` that exist. If `table` exists, the restore is refused, and must wait for no lock.
+/// One that is still at its `START` has issued nothing, or has lost positions.
 async fn load_live_positions(live: &Session, sequences: &[Oid], table: &str) -> SqlResult<Vec<i64>> {
     let query = format!(
-        "SELECT coalesce({SEQUENCE_POSITION}::text, 'null') FROM pg_sequence WHERE seqrelid = ANY ($1) AND to_regclass($2) IS NULL"
+        "SELECT coalesce({SEQUENCE_POSITION}::text, 'null') FROM pg_sequence, pg_get_sequence_data(seqrelid) data
+        WHERE seqrelid = ANY ($1) AND to_regclass($2) IS NULL AND (data.is_called OR data.last_value <> seqstart)"
     );
     let positions: Vec<Option<i64>> =
         live.query_json(&query, &[(&sequences, Type::OID_ARRAY), (&table, Type::TEXT)]).await?;
