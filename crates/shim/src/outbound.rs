@@ -10,20 +10,11 @@ use std::ffi::{c_char, c_int, c_void};
 use branchline_compute_shared::Duty;
 
 use crate::errors::{FEATURE_NOT_SUPPORTED, raise_error};
-use crate::outbound_sockets::OUTBOUND_SOCKETS;
+use crate::outbound_sockets::{OUTBOUND_SOCKETS, find_socket_inode, is_outbound_socket};
 use crate::postgres::{borrow_text, sys};
 use crate::server::get_server;
 
 type ConnectFunction = unsafe extern "C" fn(*const *const c_char, *const *const c_char, c_int) -> *mut c_void;
-
-fn find_socket_inode(descriptor: c_int) -> Option<u64> {
-    // SAFETY: the structure consists of integers, and outlives the call.
-    unsafe {
-        let mut status: libc::stat = std::mem::zeroed();
-        let is_open = libc::syscall(libc::SYS_fstat, descriptor, &mut status) == 0;
-        (is_open && status.st_mode & libc::S_IFMT == libc::S_IFSOCK).then_some(status.st_ino)
-    }
-}
 
 /// Runs before each statement. The descriptors stay open for their owners, which see a lost connection.
 pub fn shut_down_revoked_sockets() {
@@ -41,12 +32,6 @@ pub fn shut_down_revoked_sockets() {
             unsafe { libc::shutdown(descriptor, libc::SHUT_RDWR) };
         }
     }
-}
-
-/// Returns false for the shim's own sockets, such as those to page servers.
-pub fn is_outbound_socket(descriptor: c_int) -> bool {
-    let inode = OUTBOUND_SOCKETS.lock().expect("a panic aborts").get(&descriptor).copied();
-    inode.is_some() && inode == find_socket_inode(descriptor)
 }
 
 /// Runs before each `send`, because a statement can outlast the branch's outbound access.

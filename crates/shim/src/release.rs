@@ -17,7 +17,7 @@ use branchline_session_protocol::REPLACEMENT_MESSAGE;
 
 use crate::agent_slots::is_agent_session;
 use crate::errors::{QUERY_CANCELED, raise_error};
-use crate::outbound::is_outbound_socket;
+use crate::outbound_sockets::is_outbound_socket;
 use crate::postgres::{
     borrow_text, get_local_transaction_id, get_wait_event, has_fixed_snapshot, is_waiting_for_lock, read_global, sys,
 };

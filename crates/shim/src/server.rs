@@ -2,6 +2,7 @@
 
 #![allow(unsafe_code)]
 
+use std::cell::Cell;
 use std::env;
 use std::os::fd::{FromRawFd, OwnedFd};
 use std::path::Path;
@@ -12,6 +13,11 @@ use branchline_types::{Error, Result};
 use rustix::io::{FdFlags, fcntl_setfd};
 
 static SERVER: OnceLock<SharedServer> = OnceLock::new();
+
+thread_local! {
+    /// This process has a client's startup packet, and began its login on a replica. It stays true after a promotion.
+    pub static IS_REPLICA_SESSION: Cell<bool> = const { Cell::new(false) };
+}
 
 /// Returns `None` until the postmaster has read its configuration.
 pub fn find_server() -> Option<&'static SharedServer> {

@@ -20,7 +20,7 @@ use crate::postgres::{
     find_client_socket, get_wait_class, get_wait_event, is_replay_waiting_for_lock, process_interrupts, read_global,
     sys,
 };
-use crate::server::{find_server, get_server};
+use crate::server::{IS_REPLICA_SESSION, find_server, get_server};
 
 /// A session that can move then goes to another server. Each move costs a login, so a brief overload must cause none.
 const MOVE_TIMEOUT: Duration = Duration::from_secs(1);
@@ -33,8 +33,6 @@ const MAX_POSTPONED_AGE: Duration = Duration::from_millis(100);
 const CONFLICT_POLL_INTERVAL: Duration = Duration::from_millis(1);
 
 thread_local! {
-    /// This process has a client's startup packet, and began its login on a replica.
-    static IS_REPLICA_SESSION: Cell<bool> = const { Cell::new(false) };
     /// This many of the client socket's unread bytes had arrived before the last admitted round was joined.
     static ADMITTED_BYTE_COUNT: Cell<u64> = const { Cell::new(0) };
     /// The end of the last wait, unless its read index has expired.
@@ -55,11 +53,6 @@ pub fn begin_login() {
     }
     IS_REPLICA_SESSION.set(true);
     hold_back_input();
-}
-
-/// It stays true after a promotion.
-pub fn is_replica_session() -> bool {
-    IS_REPLICA_SESSION.get()
 }
 
 /// Runs after `byte_count` bytes were received for `socket`. With `has_loan`, they can come from another socket.

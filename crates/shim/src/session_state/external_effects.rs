@@ -52,7 +52,7 @@ pub fn clear_announcement_flag() {
 
 /// Runs once the client is known to be a gateway. For that gateway, a replica's backend stays one after a promotion.
 pub fn require_announcement() {
-    set_own_flag(crate::replica::admission::is_replica_session());
+    set_own_flag(crate::server::IS_REPLICA_SESSION.get());
 }
 
 fn count_unacknowledged_bytes(socket: c_int) -> Option<c_int> {
