@@ -18,7 +18,8 @@ required one. The reversal of a truncation still also reads the column's values 
 The finder suggested replacing `pg_sequence_last_value` in `LAGGING_SEQUENCE`. It stays as the first test, because it takes the lock that waits for an open `ALTER SEQUENCE`.
 
 The first version also counted the `START` of a live successor that had issued nothing. In a model-run test of the fix, that exhausted a restored `serial` sequence
-(`table_restore_ignores_start_of_unused_successor`). Such a successor is now skipped.
+(`table_restore_ignores_start_of_unused_successor`). Such a successor is now skipped. One that was altered, restarted or dropped still counts, because the log of lost positions
+lacks `START`, and skipping all of those without `is_called` would repeat IDs. `table_restore_ignores_start_of_unused_successor_after_truncation` is an expected failure.
 
 **Left as it is.** An import copies `is_called`, and a move's own advance compares it. A masking compares `last_value` itself. `has_issued_value` only decides whether a reversal advances
 sequences before or after its copy. `check_continued_ranges` still requires `is_called` of the earlier sequence at the fork: without that, it would refuse moves beside unused sequences.

@@ -250,7 +250,9 @@ impl<'a> SourcePositions<'a> {
                     self.add_position(key, position);
                 }
             }
-            if keys.is_empty() && rewind.is_called {
+            // `setval(..., false)` can follow the issued values.
+            let was_set = sequences.get(&source_key).is_some_and(|sequence| sequence.start_value != rewind.last_value);
+            if keys.is_empty() && (rewind.is_called || was_set) {
                 self.unmatched_rewinds.entry(source_key).or_default().push(rewind);
             }
         }
